@@ -1,7 +1,12 @@
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
 use pagefill_sqlite::FileError;
 use pagefill_storage::StorageError;
+use pagefill_store::StoreError;
 use pagefill_volume::VolumeError;
 use serde::{Deserialize, Serialize};
+
+use crate::version::VersionError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ErrorKind {
@@ -82,6 +87,57 @@ impl From<FileError> for RequestError {
             _ => ErrorKind::Unavailable.with_message(error),
         }
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot use --data-dir {path}: {cause}")]
+    DataDirectory { path: PathBuf, cause: String },
+    #[error("cannot use --wal-dir {path}: {cause}")]
+    WalDirectory {
+        path: PathBuf,
+        cause: std::io::Error,
+    },
+    #[error("cannot serve peers on --peer-listen {address}: {cause}")]
+    PeerListener {
+        address: std::net::SocketAddr,
+        cause: String,
+    },
+    #[error("{0}")]
+    Keys(String),
+    #[error("--node-id {node_id} is in use by the running server at {address}")]
+    DuplicateNodeId { node_id: String, address: String },
+    #[error(
+        "server {node_id} runs on this bucket with the cluster name {expected}, but this server has {actual}; give all servers the same --store and --store-endpoint, or pass --cluster-name {expected}"
+    )]
+    OtherClusterName {
+        node_id: String,
+        expected: String,
+        actual: String,
+    },
+    #[error(
+        "servers {node_ids:?} are running an earlier release (protocol version 1) on this bucket, and cannot share a cluster with this one; stop all of them first"
+    )]
+    Version1Running { node_ids: BTreeSet<String> },
+    #[error(
+        "servers of an earlier release (protocol version 1) are registered in this bucket, and may be frozen or cut off; stop them or, if they no longer run on this bucket, delete the objects {record_keys:?} below --store"
+    )]
+    Version1Silent { record_keys: Vec<String> },
+    #[error(
+        "this process had no bucket lease for {lapse:.0?} and may have missed a revocation; start it again"
+    )]
+    LeaseLapsed { lapse: Duration },
+    #[error(transparent)]
+    Version(#[from] VersionError),
+    #[error("object {key} is malformed: {cause}")]
+    MalformedObject {
+        key: &'static str,
+        cause: serde_json::Error,
+    },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
 }
 
 #[cfg(test)]

@@ -1,15 +1,17 @@
 //! A server's part in the cluster.
 //!
-//! Any server accepts any request and routes it (`router`) to the tenant's owner, or to a follower
-//! when the owner does not answer. The tenant's replica group (`group`) and the bucket decide who
-//! may answer and commit, so failure detection (`peers`) and `takeover` affect only speed.
-//! `docs/guarantees.md` states the protocol.
+//! Any server accepts any request and routes it (`routing`) to the tenant's owner, or to a follower
+//! when the owner does not answer. The tenant's replica group (`replication`) and the bucket decide
+//! who may answer and commit, so failure detection (`peers`) and `failover` affect only speed.
+//! `docs/guarantees.md` states the protocol, and `docs/architecture.md` the order of the modules.
 
 mod admin;
 mod balancing;
 mod error;
 mod execution;
+mod extensions;
 mod failover;
+mod keys;
 mod maintenance;
 mod membership;
 mod message;
@@ -17,6 +19,7 @@ mod node;
 mod options;
 mod peers;
 pub mod placement;
+mod process;
 mod registration;
 mod replication;
 mod request_log;
@@ -24,27 +27,36 @@ mod routing;
 mod shared_wait;
 mod standby;
 mod transport;
-mod workload;
+mod version;
 
 pub use admin::{
-    undo::Restoration,
-    usage::{TenantUsage, UsageOrder, UsageQuery, UsageReport},
+    servers::ServerCommands,
+    tenant_status::StatusReports,
+    tenants::TenantCommands,
+    usage::{TenantUsage, UsageOrder, UsageQuery, UsageReport, UsageReports},
 };
-pub use error::{ErrorKind, RequestError};
-pub use execution::{
-    baton::{Baton, TransactionState},
-    grant::Grant,
+pub use error::{ErrorKind, RequestError, StartError};
+pub use failover::takeover::Takeovers;
+pub use keys::{KeyRotation, ring::KeySource, rotation::KeyStatus};
+pub use membership::{
+    settings::Settings,
+    version::{VersionStatus, WriteVersion},
 };
-pub use membership::version::{VersionError, VersionRange, VersionStatus};
 pub use message::{
     Operation,
-    status::{Failover, NodeState, NodeStatus, TenantListEntry, TenantState, TenantStatus},
+    baton::{Baton, TransactionState},
+    grant::Grant,
+    status::{
+        Failover, NodeState, NodeStatus, Restoration, TenantListEntry, TenantState, TenantStatus,
+    },
+    workload::{MAX_INLINE_PARSE_BYTES, ParsedPipeline, run_parser},
 };
-pub use node::{Node, StartError};
+pub use node::Node;
 pub use options::{Mechanism, NodeOptions, resolve_address};
-pub use peers::{CallError, Lane, Transport, failure_detector::Liveness};
+pub use placement::Liveness;
 pub use transport::{
-    keys::{ClusterKey, KeyId, KeySource, KeyStatus},
-    tcp::bind_listener,
+    CallError, Lane, Transport,
+    socket::bind_listener,
+    tls::{ClusterKey, KeyId},
 };
-pub use workload::{MAX_INLINE_PARSE_BYTES, ParsedPipeline, run_parser};
+pub use version::{VersionError, VersionRange};

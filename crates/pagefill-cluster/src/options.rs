@@ -6,7 +6,7 @@ use pagefill_sql::Limits;
 use pagefill_sqlite::DatabaseOptions;
 use pagefill_store::Tuning;
 
-use crate::{VersionRange, peers::PING_TIMEOUT};
+use crate::{transport::PING_TIMEOUT, version::VersionRange};
 
 /// A speed mechanism that can be turned off to measure what it gains. None affects correctness.
 /// `journal/round-trips.md` has the gain of each.

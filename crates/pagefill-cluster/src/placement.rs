@@ -5,11 +5,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_format::{NodeIdentity, Ownership, TenantName};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
-
-use crate::Liveness;
 
 /// How many members are compared for a standby, and how many hold each tenant's route.
 pub const CHOICE_COUNT: usize = 3;
@@ -262,4 +260,22 @@ pub fn choose_move(
             .max_by_key(|(_, tenant)| (tenant.missing_bytes, Reverse(get_deviation(tenant))))
     };
     chosen.map(|(index, _)| index)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Liveness {
+    /// No ping of the peer is overdue.
+    Alive,
+    Suspect,
+    /// The last ping failed, or has been unanswered for 400 ms. A later reply revives the peer.
+    Dead,
+}
+
+impl From<&Ownership> for GroupPeers {
+    fn from(ownership: &Ownership) -> Self {
+        Self {
+            standby: ownership.standby.clone(),
+            witness: ownership.witness.clone(),
+        }
+    }
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use pagefill_format::NodeIdentity;
 use pagefill_sqlite::MissStatistics;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{message::Request, replication::replica::Replica};
+use crate::replication::replica::Replica;
 
 const SLOW_REQUEST_LOG_INTERVAL: Duration = Duration::from_secs(5);
 const SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(200);
@@ -15,16 +15,9 @@ fn to_ms(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }
 
-/// Logs, at debug level, a request that was also sent to a server after its first candidate.
-pub(crate) fn log_rerouted_request(
-    request: &Request,
-    server: &NodeIdentity,
-    [started_at, sent_at]: [Instant; 2],
-) {
-    if let Request::Tenant(tenant, _) = request {
-        tracing::debug!(%tenant, server = server.id, detection_ms = to_ms(sent_at - started_at), call_ms = to_ms(sent_at.elapsed()), "rerouted request");
-    }
-}
+/// When a tenant's last slow request was logged.
+#[derive(Default)]
+struct LastLogTime(Mutex<Option<Instant>>);
 
 /// Logs where the time of a slow request went, and at debug level that of every request.
 pub(crate) fn log_slow_request(
@@ -37,7 +30,7 @@ pub(crate) fn log_slow_request(
         metrics::histogram!("pagefill_page_wait_seconds").record(misses.wait_time);
     }
     let is_due = || {
-        let mut last_log = replica.last_slow_request_log.lock();
+        let mut last_log = replica.extensions.get::<LastLogTime>().0.lock();
         let is_due = last_log.is_none_or(|time| time.elapsed() >= SLOW_REQUEST_LOG_INTERVAL);
         if is_due {
             *last_log = Some(Instant::now());

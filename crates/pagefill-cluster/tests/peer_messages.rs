@@ -32,7 +32,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(50);
 
 async fn generate_traffic(nodes: &[Arc<Node>]) {
     let tenant = "app".parse().unwrap();
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     for sql in [
         "CREATE TABLE item (body)",
         "INSERT INTO item VALUES (zeroblob(9000))",
@@ -40,15 +40,16 @@ async fn generate_traffic(nodes: &[Arc<Node>]) {
     ] {
         for node in nodes {
             execute_sql(node, &tenant, sql).await.unwrap();
-            node.run_operation(&tenant, Operation::Compact)
+            node.tenants
+                .run_operation(&tenant, Operation::Compact)
                 .await
                 .unwrap();
-            node.get_tenant_status(&tenant).await.unwrap();
+            node.status.get_tenant_status(&tenant).await.unwrap();
         }
         sleep(Duration::from_millis(300)).await;
     }
-    nodes[0].list_nodes().await.unwrap();
-    nodes[0].list_tenants().await.unwrap();
+    nodes[0].servers.list_nodes().await.unwrap();
+    nodes[0].status.list_tenants().await.unwrap();
 }
 
 /// Returns how many messages were rejected as malformed, and how many were not.

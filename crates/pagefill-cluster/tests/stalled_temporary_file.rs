@@ -45,7 +45,7 @@ async fn statement_that_waits_for_a_temporary_file_loses_the_write_lock() {
     let node = &nodes[0];
     let tenants = ["a", "b", "c", "d"].map(|name| name.parse::<TenantName>().unwrap());
     for tenant in &tenants {
-        node.create_tenant(tenant).await.unwrap();
+        node.tenants.create_tenant(tenant).await.unwrap();
         execute_sql(node, tenant, CREATE_TABLE).await.unwrap();
     }
     let temporary_directory = directory.path().canonicalize().unwrap().join("temporary");

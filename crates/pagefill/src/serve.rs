@@ -193,7 +193,7 @@ impl ServeArgs {
 
 async fn reload_keys_on_hangup(mut hangups: Signal, node: Arc<Node>) {
     while hangups.recv().await.is_some() {
-        if let Err(error) = node.reload_keys().await {
+        if let Err(error) = node.keys.reload_keys().await {
             tracing::error!(%error, "cannot reload the keys; the previous ones stay in effect");
         }
     }

@@ -26,15 +26,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 async fn checkpoint_tenant(server: &Server, tenant: &Tenant) -> Option<TenantStatus> {
     let name = tenant.name.clone();
     let status = server.run(|node| async move {
-        node.run_operation(&name, Operation::ResumeFill)
+        node.tenants
+            .run_operation(&name, Operation::ResumeFill)
             .await
             .ok()?;
-        let before = node.get_tenant_status(&name).await.ok()?;
+        let before = node.status.get_tenant_status(&name).await.ok()?;
         (before.state == TenantState::Complete).then_some(())?;
-        node.run_operation(&name, Operation::Checkpoint)
+        node.tenants
+            .run_operation(&name, Operation::Checkpoint)
             .await
             .ok()?;
-        let after = node.get_tenant_status(&name).await.ok()?;
+        let after = node.status.get_tenant_status(&name).await.ok()?;
         ((before.epoch, before.txid, before.state) == (after.epoch, after.txid, after.state))
             .then_some(after)
     });

@@ -212,7 +212,7 @@ impl Cluster {
         };
         let parse_index = |id: Option<String>| id?.strip_prefix("host-")?.parse().ok();
         match server
-            .run(|node| async move { node.get_tenant_status(&name).await })
+            .run(|node| async move { node.status.get_tenant_status(&name).await })
             .await
         {
             Some(Ok(status)) => [status.owner, status.standby, status.witness].map(parse_index),

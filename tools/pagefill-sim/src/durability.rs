@@ -82,7 +82,8 @@ impl Cluster {
         record_event("tail lost", format_args!("{}", tenant.name));
         attribute_to_lost_tail(&tenant.name, all_logs_lost_at);
         let name = tenant.name.clone();
-        let result = server.run(|node| async move { node.accept_data_loss(&name, None).await });
+        let result =
+            server.run(|node| async move { node.takeovers.accept_data_loss(&name, None).await });
         let result = result.await.context("the server was killed")?;
         result.with_context(|| format!("accept-data-loss of {} failed", tenant.name))?;
         ensure!(

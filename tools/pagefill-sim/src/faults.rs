@@ -171,8 +171,8 @@ impl Cluster {
         };
         for &operation in operations {
             let (name, started_at) = (tenant.clone(), get_time());
-            let result =
-                server.run(|node| async move { node.run_operation(&name, operation).await });
+            let result = server
+                .run(|node| async move { node.tenants.run_operation(&name, operation).await });
             let result = result.await;
             if let Some(Err(error)) = &result
                 && !(error.kind == ErrorKind::TenantNotFound && self.may_be_absent(&tenant))

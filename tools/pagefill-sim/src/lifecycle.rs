@@ -256,7 +256,7 @@ impl Cluster {
             let (name, started_at) = (name.clone(), get_time());
             let fault = begin_fault(Cause::Replacement);
             let result = server
-                .run(|node| async move { node.delete_tenant(&name).await })
+                .run(|node| async move { node.tenants.delete_tenant(&name).await })
                 .await;
             drop(fault);
             match result {

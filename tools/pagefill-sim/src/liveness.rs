@@ -62,7 +62,7 @@ async fn check_object_counts(cluster: &Cluster, server: &Server) -> Result<()> {
     let tenants = cluster.tenants.lock().clone();
     for tenant in &tenants {
         let name = tenant.name.clone();
-        let status = server.run(|node| async move { node.get_tenant_status(&name).await });
+        let status = server.run(|node| async move { node.status.get_tenant_status(&name).await });
         let status = status.await.context("the server was killed")??;
         let is_source = cluster.fork_sources.lock().contains(&tenant.name);
         let keys = cluster.bucket.list_keys(&format!("/{}/", tenant.name));

@@ -160,7 +160,7 @@ impl Cluster {
                     .unwrap_or(server.clone());
                 let node_id = format!("host-{host_index}");
                 caller
-                    .run(|node| async move { node.drain_node(&node_id).await })
+                    .run(|node| async move { node.servers.drain_node(&node_id).await })
                     .await;
                 sleep(draw_fault_duration()).await;
             }

@@ -51,7 +51,7 @@ impl Cluster {
         let (target, started_at) = (RestoreTarget::Txid(txid), get_time());
         let fault = begin_fault(Cause::Replacement);
         let result = server
-            .run(|node| async move { node.restore_tenant(&name, target).await })
+            .run(|node| async move { node.tenants.restore_tenant(&name, target).await })
             .await;
         drop(fault);
         if let Some(Err(error)) = &result {
@@ -108,7 +108,7 @@ impl Cluster {
             };
             let (name, started_at) = (tenant.name.clone(), get_time());
             let result = server
-                .run(|node| async move { node.undelete_tenant(&name, None).await })
+                .run(|node| async move { node.tenants.undelete_tenant(&name, None).await })
                 .await;
             record_event("undeletion", format_args!("{} {result:?}", tenant.name));
             match result.map(|result| result.map_err(|error| (error.kind, error))) {

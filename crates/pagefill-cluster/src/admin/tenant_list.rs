@@ -7,18 +7,21 @@ use pagefill_storage::{StorageError, list_existing_tenants};
 use tokio::time::timeout;
 
 use crate::{
-    Node, RequestError, TenantListEntry, TenantStatus,
-    admin::operations::CONFIRMATION_TIMEOUT,
-    message::{Reply, Request},
+    admin::tenant_status::{CONFIRMATION_TIMEOUT, StatusReports},
+    error::RequestError,
+    message::{
+        Reply, Request,
+        status::{TenantListEntry, TenantStatus},
+    },
 };
 
 /// A server of version 3 reports a tenant with this `fill_error` if it cannot confirm its ownership.
 const UNCONFIRMED_FILL_ERROR: &str = "the owner cannot confirm that it is still the owner";
 
-impl Node {
+impl StatusReports {
     /// Describes the tenants for which this server can confirm that it is still the owner.
     pub(crate) async fn list_owned_tenants(&self) -> Vec<TenantStatus> {
-        let owners = self.list_owners();
+        let owners = self.replicas.list_owners();
         let statuses = owners.iter().map(|(replica, owner)| async move {
             let result = timeout(CONFIRMATION_TIMEOUT, owner.confirm_ownership(replica)).await;
             matches!(result, Ok(Ok(()))).then(|| self.describe_tenant(replica, owner))
@@ -28,7 +31,7 @@ impl Node {
 
     /// Returns the reports of the members that answer, in ascending order of epoch.
     async fn collect_owner_reports(&self) -> Result<Vec<TenantStatus>, StorageError> {
-        let members = self.peers.registry.read_members().await?;
+        let members = self.registry.read_members().await?;
         let request_list = |member| self.peers.call_live(member, Request::ListOwnedTenants);
         let mut reports = Vec::new();
         for reply in join_all(members.iter().map(request_list)).await {
@@ -43,7 +46,7 @@ impl Node {
 
     /// Lists every tenant by name, with its status if an owner has confirmed one.
     pub async fn list_tenants(&self) -> Result<Vec<TenantListEntry>, RequestError> {
-        let (names, reports) = tokio::try_join!(biased; list_existing_tenants(&self.store), self.collect_owner_reports())?;
+        let (names, reports) = tokio::try_join!(biased; list_existing_tenants(&self.process.store), self.collect_owner_reports())?;
         let mut entries = BTreeMap::new();
         for name in names {
             entries.insert(name.clone(), TenantListEntry::NoOwnerReported { name });

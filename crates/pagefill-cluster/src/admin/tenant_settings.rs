@@ -11,7 +11,11 @@ use pagefill_storage::{
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{ErrorKind, Node, RequestError, message::wire::Message};
+use crate::{
+    admin::tenants::TenantCommands,
+    error::{ErrorKind, RequestError},
+    message::{grant::MAX_ISSUER_CLOCK_SKEW, wire::Message},
+};
 
 /// Longer than a group of a large cluster takes to replace and fence a failed member.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -27,7 +31,7 @@ fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
     Ok(())
 }
 
-impl Node {
+impl TenantCommands {
     /// Creates `tenant`, empty or as a fork of `seed`. No request finds it without `settings`.
     pub async fn create_configured_tenant(
         &self,
@@ -38,27 +42,21 @@ impl Node {
         check_size_quota(settings.size_quota_bytes)?;
         match seed {
             Some((source, target)) => {
-                fork_tenant_with_settings(&self.store, source, tenant, *target, settings).await?
+                fork_tenant_with_settings(&self.process.store, source, tenant, *target, settings)
+                    .await?
             }
-            None => create_empty_tenant_with_settings(&self.store, tenant, settings).await?,
+            None => {
+                create_empty_tenant_with_settings(&self.process.store, tenant, settings).await?
+            }
         };
         Ok(())
-    }
-
-    pub(crate) async fn refresh_manifest(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        // An open that is in progress may have read the previous manifest.
-        drop(self.lock_directory(tenant).await);
-        match self.find_replica(tenant) {
-            Some(replica) => Ok(replica.log.refresh_manifest(Priority::Commit).await?),
-            None => Ok(()),
-        }
     }
 
     /// Returns once every server that may answer for the tenant has read the manifest, or has been
     /// replaced and fenced. An error names `change`.
     ///
     /// With `affects_reads`, that includes a server whose member record has expired in a partition.
-    pub(crate) async fn announce_manifest(
+    async fn announce_manifest(
         &self,
         tenant: &TenantName,
         change: &str,
@@ -74,7 +72,7 @@ impl Node {
             report_unconfirmed(format!("its servers are not known ({error})"))
         };
         let mut confirmed = Vec::new();
-        let members = self.peers.registry.read_members().await;
+        let members = self.registry.read_members().await;
         let members = members.map_err(report_store_error)?;
         let notices = self.send_manifest_notices(tenant, &members, &mut confirmed);
         if notices.await.is_err() || affects_reads {
@@ -84,7 +82,10 @@ impl Node {
         let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
         loop {
             // A voter has no member record while it shuts down, or after its peers took it for dead.
-            let log = Log::open_current(TenantBucket::new(&self.store, tenant), Priority::Commit);
+            let log = Log::open_current(
+                TenantBucket::new(&self.process.store, tenant),
+                Priority::Commit,
+            );
             let state = log
                 .await
                 .map_err(report_store_error)?
@@ -100,7 +101,7 @@ impl Node {
                 Err(_) => {}
             }
             // An owner replaces a failed peer by itself, but an idle tenant may have no owner left.
-            _ = self.request_owner(tenant, None, false).await;
+            _ = self.router.request_owner(tenant, None, false).await;
             sleep(RETRY_DELAY).await;
         }
     }
@@ -141,8 +142,28 @@ impl Node {
         size_quota_bytes: Option<u64>,
     ) -> Result<(), RequestError> {
         check_size_quota(size_quota_bytes)?;
-        (TenantBucket::new(&self.store, tenant).set_size_quota(size_quota_bytes)).await?;
+        (TenantBucket::new(&self.process.store, tenant).set_size_quota(size_quota_bytes)).await?;
         self.announce_manifest(tenant, "the size quota", false)
             .await
+    }
+
+    /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default now.
+    /// Returns that time once the tenant's group enforces it.
+    pub async fn revoke_tokens(
+        &self,
+        tenant: &TenantName,
+        issued_before_ms: Option<u64>,
+    ) -> Result<u64, RequestError> {
+        let now_ms = self.process.store.get_unix_time_ms();
+        let issued_before_ms = issued_before_ms.unwrap_or(now_ms);
+        if Duration::from_millis(issued_before_ms.saturating_sub(now_ms)) > MAX_ISSUER_CLOCK_SKEW {
+            return Err(ErrorKind::InvalidRequest.with_message(format!(
+                "the revocation time {issued_before_ms} ms is in the future, and would refuse new tokens too; it is now {now_ms} ms"
+            )));
+        }
+        (TenantBucket::new(&self.process.store, tenant).revoke_tokens(issued_before_ms)).await?;
+        self.announce_manifest(tenant, "the revocation", true)
+            .await?;
+        Ok(issued_before_ms)
     }
 }

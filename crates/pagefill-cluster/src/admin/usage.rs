@@ -3,17 +3,24 @@
 use std::{
     collections::HashMap,
     ops::Range,
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
+use derive_new::new;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pagefill_format::{TenantName, Usage};
 use pagefill_storage::{StorageError, TenantBucket, TenantSize, list_existing_tenants, read_usage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Node, RequestError,
+    error::RequestError,
+    execution::metering::UsageMeter,
+    membership::registry::Registry,
     message::wire::{Message, Response},
+    peers::Peers,
+    process::Process,
+    replication::replica_table::ReplicaTable,
 };
 
 const MANIFEST_READ_CONCURRENCY: usize = 128;
@@ -121,16 +128,26 @@ fn format_time(unix_ms: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }
 
-impl Node {
+#[derive(new)]
+#[new(visibility = "pub(crate)")]
+pub struct UsageReports {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    meter: Arc<UsageMeter>,
+}
+
+impl UsageReports {
     /// Stores this server's counts, and returns the size of `tenant`, or of all, if it is their owner.
     pub(crate) async fn report_usage(
         &self,
         tenant: Option<&TenantName>,
     ) -> Result<Vec<(TenantName, TenantSize)>, RequestError> {
-        self.flush_usage().await?;
+        self.meter.flush_usage().await?;
         let owners = match tenant {
-            Some(tenant) => Vec::from_iter(self.find_owner(tenant)),
-            None => self.list_owners(),
+            Some(tenant) => Vec::from_iter(self.replicas.find_owner(tenant)),
+            None => self.replicas.list_owners(),
         };
         let sizes = owners.iter().map(|(replica, _)| {
             let size = TenantSize::from_head(&replica.log.lock_head());
@@ -142,7 +159,8 @@ impl Node {
     /// Reads the manifests of the tenants whose size no owner has reported.
     async fn read_missing_sizes(&self, tenants: &mut [TenantUsage]) -> Result<(), StorageError> {
         let reads = (tenants.iter_mut().filter(|usage| usage.size.is_none())).map(|usage| async {
-            usage.size = TenantSize::read(&TenantBucket::new(&self.store, &usage.name)).await?;
+            usage.size =
+                TenantSize::read(&TenantBucket::new(&self.process.store, &usage.name)).await?;
             Ok(())
         });
         let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(MANIFEST_READ_CONCURRENCY);
@@ -152,7 +170,7 @@ impl Node {
     /// Has every server store its counts, and sums the bucket's records. Since it reports only what is
     /// stored, no later report of the same range has lower counts, whichever servers fail.
     pub async fn query_usage(&self, query: UsageQuery) -> Result<UsageReport, RequestError> {
-        let members = self.peers.registry.read_members().await?;
+        let members = self.registry.read_members().await?;
         let message = Message::ReportUsage(query.tenant.clone());
         let calls = (members.iter()).map(|member| self.peers.send_live(member, message.clone()));
         let (mut sizes, mut unreported_servers) = (HashMap::new(), Vec::new());
@@ -162,13 +180,13 @@ impl Node {
                 _ => unreported_servers.push(member.id.clone()),
             }
         }
-        let (mut record, range_ms) = read_usage(&self.store, query.range_ms).await?;
+        let (mut record, range_ms) = read_usage(&self.process.store, query.range_ms).await?;
         let names = match &query.tenant {
             Some(tenant) => {
                 record.tenants.retain(|name, _| name == tenant);
                 vec![tenant.clone()]
             }
-            None => list_existing_tenants(&self.store).await?,
+            None => list_existing_tenants(&self.process.store).await?,
         };
         let has_usage = !record.tenants.is_empty();
         for name in names {

@@ -1,34 +1,51 @@
 //! Applies `placement::choose_group` to this server's view of the cluster.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use derive_new::new;
 use futures::future::join_all;
-use pagefill_format::TenantName;
+use pagefill_format::{Durability, Ownership, TenantName};
 
 use crate::{
-    Node,
+    membership::registry::Registry,
+    options::Mechanism,
+    peers::Peers,
     placement::{GroupPeers, choose_group},
+    process::Process,
 };
 
 const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ROUND_COUNT: usize = 4;
 
-impl Node {
+#[derive(new)]
+pub(crate) struct GroupSelector {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+}
+
+impl GroupSelector {
     /// Returns at once the peers for a tenant that this server owns, from the last pings.
     /// Each server of `kept` keeps its role unless it is dead, draining or no member.
-    pub(crate) fn choose_group(
+    pub fn choose_group(
         &self,
         tenant: &TenantName,
         tenant_bytes: u64,
         kept: &GroupPeers,
     ) -> GroupPeers {
-        let members = self.get_members();
+        let members = self.registry.get_members();
         let candidates = self.peers.list_candidates(&members);
-        choose_group(&self.identity, tenant, tenant_bytes, kept, &candidates)
+        choose_group(
+            &self.process.identity,
+            tenant,
+            tenant_bytes,
+            kept,
+            &candidates,
+        )
     }
 
     /// Like `choose_group`, but every server that is not in `kept` has just answered a ping.
-    pub(crate) async fn find_group(
+    pub async fn find_group(
         &self,
         tenant: &TenantName,
         tenant_bytes: u64,
@@ -61,13 +78,13 @@ impl Node {
 
     /// Returns a group that has more racks or servers than `current`, and as many of its members as possible.
     /// It sends no ping unless there is one.
-    pub(crate) async fn find_better_group(
+    pub async fn find_better_group(
         &self,
         tenant: &TenantName,
         tenant_bytes: u64,
         current: &GroupPeers,
     ) -> Option<GroupPeers> {
-        let grade = |group: &GroupPeers| group.count_racks_and_servers(&self.identity);
+        let grade = |group: &GroupPeers| group.count_racks_and_servers(&self.process.identity);
         if grade(current) == (3, 3) {
             return None;
         }
@@ -82,5 +99,19 @@ impl Node {
             }
         }
         None
+    }
+
+    /// Returns the group of this server and `peers`. It is replicated only if it spans three racks.
+    pub fn create_ownership(&self, peers: GroupPeers, durability: Durability) -> Ownership {
+        let is_complete = peers.count_racks_and_servers(&self.process.identity) == (3, 3);
+        let mut peers = peers.iter().cloned();
+        let (standby, witness) = (peers.next(), peers.next());
+        let witness = witness.filter(|_| !self.process.options.is_disabled(Mechanism::Witness));
+        Ownership {
+            owner: self.process.identity.clone(),
+            is_replicated: durability == Durability::Replicated && is_complete && witness.is_some(),
+            standby,
+            witness,
+        }
     }
 }

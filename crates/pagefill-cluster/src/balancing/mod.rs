@@ -1,5 +1,39 @@
 //! Measures this server's load, and applies `placement` to the cluster.
 
+pub(crate) mod cleanup;
 pub(crate) mod group_selection;
-pub(crate) mod housekeeping;
+pub(crate) mod load;
 pub(crate) mod rebalancing;
+
+use std::sync::Arc;
+
+use derive_new::new;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    balancing::rebalancing::IncomingTenants,
+    membership::registry::Registry,
+    peers::Peers,
+    placement::Load,
+    process::Process,
+    replication::{Replication, replica_table::ReplicaTable},
+};
+
+/// This server's load, and the moves of tenants that change it.
+#[derive(new)]
+pub(crate) struct Balancer {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    replication: Arc<Replication>,
+    /// What pings report.
+    #[new(default)]
+    load: Mutex<Load>,
+    /// When a worker thread last ran `run_heartbeat`.
+    #[new(default)]
+    heartbeat_at: Mutex<Option<Instant>>,
+    #[new(default)]
+    incoming_tenants: Mutex<IncomingTenants>,
+}

@@ -9,11 +9,10 @@ use pagefill_format::{NodeIdentity, TenantName};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Liveness, Node,
+    balancing::Balancer,
     message::wire::{Message, Response},
-    placement::{Load, choose_move, compute_mean_cost, is_move_due},
-    replication::replica::Replica,
-    standby::updates::PlannedMove,
+    placement::{Liveness, Load, choose_move, compute_mean_cost, is_move_due},
+    replication::{replica::Replica, standby_feed::PlannedMove},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,16 +25,16 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The tenants that are moving to this server, and when each move was last seen to be under way.
 pub(crate) type IncomingTenants = BTreeMap<TenantName, (Load, Instant)>;
 
-impl Node {
+impl Balancer {
     /// Plans the move of a tenant to `target`, if one is due. Returns the tenant and its load.
-    pub(crate) fn offer_tenant(
+    pub fn offer_tenant(
         &self,
         target: NodeIdentity,
         target_load: Load,
         mean_cost: Option<u64>,
     ) -> Option<(TenantName, Load)> {
-        let mut owned = self.list_owners();
-        owned.retain(|(_, owner)| !owner.replication.is_move_planned());
+        let mut owned = self.replicas.list_owners();
+        owned.retain(|(_, owner)| !owner.standby_feed.is_move_planned());
         let tenant_loads: Vec<_> = (owned.iter())
             .map(|(replica, _)| replica.measure_owned_load())
             .collect();
@@ -49,7 +48,7 @@ impl Node {
             true => u64::MAX,
             false => replica.volume.count_missing_pages(),
         };
-        owner.replication.plan_move(target, max_missing_page_count);
+        owner.standby_feed.plan_move(target, max_missing_page_count);
         self.update_load();
         metrics::counter!("pagefill_planned_moves_total").increment(1);
         Some((replica.tenant.clone(), tenant_load))
@@ -57,22 +56,22 @@ impl Node {
 
     /// Returns whether a tenant that this server asked `source` for keeps that server as its standby.
     /// It has the pages, where any other would have to load them behind the fills of other moves.
-    pub(crate) fn should_keep_as_standby(&self, replica: &Replica, source: &NodeIdentity) -> bool {
+    pub fn should_keep_as_standby(&self, replica: &Replica, source: &NodeIdentity) -> bool {
         let has_space = |load: Load| load.get_spare_bytes() >= replica.get_size();
         self.incoming_tenants.lock().contains_key(&replica.tenant)
-            && source.rack != self.identity.rack
+            && source.rack != self.process.identity.rack
             && self.peers.get_liveness(source) == Liveness::Alive
             && self.peers.get_load(source).is_some_and(has_space)
     }
 
     /// Cancels the moves whose target has run out of disk space, since they would never finish.
     fn cancel_blocked_moves(&self) {
-        for (replica, owner) in self.list_owners() {
+        for (replica, owner) in self.replicas.list_owners() {
             let is_blocked = |planned: &mut PlannedMove| {
                 let load = self.peers.get_load(&planned.target);
                 load.is_some_and(|load| load.lacks_disk_space())
             };
-            if let Some(planned) = owner.replication.planned_move.lock().take_if(is_blocked) {
+            if let Some(planned) = owner.standby_feed.planned_move.lock().take_if(is_blocked) {
                 let (tenant, target) = (&replica.tenant, planned.target.id);
                 tracing::warn!(%tenant, target, "cancelling a move, as its target lacks disk space");
             }
@@ -80,7 +79,7 @@ impl Node {
     }
 
     /// Records that the move of `tenant` to this server, if it asked for one, is under way.
-    pub(crate) fn confirm_move(&self, tenant: &TenantName) {
+    pub fn confirm_move(&self, tenant: &TenantName) {
         if let Some((_, confirmed_at)) = self.incoming_tenants.lock().get_mut(tenant) {
             *confirmed_at = Instant::now();
         }
@@ -89,20 +88,20 @@ impl Node {
     fn forget_ended_moves(&self) {
         let mut incoming = self.incoming_tenants.lock().clone();
         incoming.retain(|tenant, (_, confirmed_at)| {
-            if self.find_replica(tenant).is_some_and(|replica| {
-                replica.is_current_standby(&self.identity)
+            if self.replicas.find_replica(tenant).is_some_and(|replica| {
+                replica.is_current_standby(&self.process.identity)
                     && replica.follower.lock().is_move_planned()
             }) {
                 *confirmed_at = Instant::now();
             }
-            self.find_owner(tenant).is_none() && confirmed_at.elapsed() < MOVE_TIMEOUT
+            self.replicas.find_owner(tenant).is_none() && confirmed_at.elapsed() < MOVE_TIMEOUT
         });
         *self.incoming_tenants.lock() = incoming;
     }
 
     /// Asks for tenants until none is due or enough are on their way.
     async fn request_tenants(&self, is_balancing: bool) {
-        let members = self.get_members();
+        let members = self.registry.get_members();
         let mut peers: Vec<_> = (self.peers.list_candidates(&members).into_iter())
             .filter(|candidate| candidate.liveness == Liveness::Alive)
             .filter_map(|candidate| Some((candidate.identity, candidate.load?)))
@@ -123,7 +122,7 @@ impl Node {
             };
             let (source, _) = peers[index];
             let message = Message::RequestTenant {
-                target: self.identity.clone(),
+                target: self.process.identity.clone(),
                 load: self.update_load(),
                 mean_cost,
             };
@@ -141,18 +140,18 @@ impl Node {
         }
     }
 
-    pub(crate) async fn run_rebalancing(self: Arc<Self>) {
-        let interval = self.options.rebalance_interval;
+    pub async fn run_rebalancing(self: Arc<Self>) {
+        let interval = self.process.options.rebalance_interval;
         let compute_deadline = || Instant::now() + interval.mul_f64(1.0 + fastrand::f64() / 2.0);
         let mut balancing_due_at = compute_deadline();
         loop {
-            sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
+            sleep_until(self.process.get_next_tick(CHECK_INTERVAL)).await;
             let was_moving = !self.incoming_tenants.lock().is_empty();
             self.cancel_blocked_moves();
             self.forget_ended_moves();
             // A server that is recovering tenants of its own has no bandwidth to spare.
             let is_filling = || {
-                let owned = self.list_owners();
+                let owned = self.replicas.list_owners();
                 (owned.iter()).any(|(replica, _)| replica.volume.count_missing_pages() > 0)
             };
             let is_balancing =

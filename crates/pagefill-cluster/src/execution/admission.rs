@@ -11,13 +11,16 @@ use std::{
     },
 };
 
+use derive_new::new;
 use futures::FutureExt;
 use pagefill_sqlite::Workload;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
-    ErrorKind, Node, RequestError, replication::replica::Replica, workload::has_write_statement,
+    error::{ErrorKind, RequestError},
+    message::workload::has_write_statement,
+    replication::replica::Replica,
 };
 
 const BYTES_PER_PERMIT: usize = 256 << 10;
@@ -103,7 +106,25 @@ impl RequestLimits {
     }
 }
 
-impl Node {
+struct TenantLimits(RequestLimits);
+
+impl Default for TenantLimits {
+    fn default() -> Self {
+        Self(RequestLimits::for_tenant())
+    }
+}
+
+fn get_tenant_limits(replica: &Replica) -> &RequestLimits {
+    &replica.extensions.get::<TenantLimits>().0
+}
+
+#[derive(new)]
+pub(crate) struct Admission {
+    #[new(value = "RequestLimits::for_server()")]
+    limits: RequestLimits,
+}
+
+impl Admission {
     /// A large request takes several permits, which bounds the memory of those that wait.
     fn try_acquire_permits(
         &self,
@@ -121,7 +142,7 @@ impl Node {
             })
         };
         Ok([
-            acquire(&replica.limits, "in this tenant")?,
+            acquire(get_tenant_limits(replica), "in this tenant")?,
             acquire(&self.limits, "on this server")?,
         ])
     }
@@ -135,11 +156,14 @@ impl Node {
             let permit = select(limits).clone().acquire_owned().await;
             permit.expect("the semaphore is never closed")
         };
-        [acquire(&replica.limits).await, acquire(&self.limits).await]
+        [
+            acquire(get_tenant_limits(replica)).await,
+            acquire(&self.limits).await,
+        ]
     }
 
     /// Refuses at once when too many requests are waiting, in the tenant or on the server.
-    pub(crate) fn admit_request(
+    pub fn admit_request(
         &self,
         replica: &Replica,
         byte_count: usize,
@@ -149,7 +173,7 @@ impl Node {
     }
 
     /// Runs `wait` until it ends, or too many later requests wait for a lookup in the tenant or on the server.
-    pub(crate) async fn limit_lookup_wait<T>(
+    pub async fn limit_lookup_wait<T>(
         &self,
         replica: &Replica,
         wait: impl Future<Output = Result<T, RequestError>>,
@@ -157,7 +181,7 @@ impl Node {
         let scope = tokio::select! {
             biased;
             result = wait => return result,
-            () = replica.limits.lookup_waiters.wait_for_eviction() => "in this tenant",
+            () = get_tenant_limits(replica).lookup_waiters.wait_for_eviction() => "in this tenant",
             () = self.limits.lookup_waiters.wait_for_eviction() => "on this server",
         };
         Err(ErrorKind::Overloaded.with_message(format!(
@@ -166,7 +190,7 @@ impl Node {
     }
 
     /// Refuses an admitted request that has missed a page, when too many others have.
-    pub(crate) fn admit_cold_request(
+    pub(super) fn admit_cold_request(
         &self,
         replica: &Replica,
         byte_count: usize,
@@ -180,12 +204,12 @@ impl Node {
         )
     }
 
-    pub(crate) async fn acquire_thread(&self, replica: &Replica) -> Permits {
+    pub(super) async fn acquire_thread(&self, replica: &Replica) -> Permits {
         (self.acquire_permits(replica, |limits| &limits.threads)).await
     }
 
     /// Must precede `acquire_thread` for a job that may block on a missing page.
-    pub(crate) async fn acquire_cold_thread(
+    pub(super) async fn acquire_cold_thread(
         &self,
         replica: &Replica,
         workload: &Arc<Workload>,

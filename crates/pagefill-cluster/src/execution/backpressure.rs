@@ -7,17 +7,15 @@ use pagefill_protocol::Event;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ErrorKind, RequestError,
+    error::{ErrorKind, RequestError},
     execution::pipeline::GateError,
     replication::{
-        commit::MAX_UNSTORED_AGE,
+        commit::{MAX_BUCKET_LAG_BYTES, MAX_UNSTORED_AGE},
         owner::{DURABILITY_TIMEOUT, Owner},
         replica::Replica,
     },
 };
 
-/// A replicated commit is acknowledged only while a reachable bucket lacks at most this much.
-pub(crate) const MAX_BUCKET_LAG_BYTES: u64 = 4 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Replica {
@@ -34,10 +32,6 @@ impl Replica {
             return Ok(());
         };
         Err(ErrorKind::Unavailable.with_message(format!("the write was refused: {cause}")))
-    }
-
-    pub fn has_store_error(&self) -> bool {
-        self.last_store_error.lock().is_some()
     }
 }
 

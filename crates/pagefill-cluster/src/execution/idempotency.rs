@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, RequestError,
+    error::{ErrorKind, RequestError},
     message::{Attempt, Retry},
     replication::{owner::Owner, replica::Replica},
 };
@@ -43,7 +43,7 @@ pub(crate) struct AttemptGuard {
 
 impl Drop for AttemptGuard {
     fn drop(&mut self) {
-        let mut requests = self.owner.requests.0.lock();
+        let mut requests = self.owner.get_sessions().requests.0.lock();
         if requests
             .get(&self.request_id)
             .is_some_and(|state| state.number == 0)
@@ -77,7 +77,7 @@ impl RequestTable {
 impl Owner {
     /// Returns `None` if the attempt is for another epoch, or a later attempt has overtaken it.
     pub fn begin_attempt(self: &Arc<Self>, attempt: &Attempt) -> Option<AttemptGuard> {
-        let mut requests = self.requests.0.lock();
+        let mut requests = self.get_sessions().requests.0.lock();
         let previous = requests.get(&attempt.request_id);
         let number = attempt.retry.map_or(0, |retry| retry.attempt_count);
         if attempt.epoch != self.get_epoch() || previous.is_some_and(|state| state.number >= number)

@@ -13,17 +13,17 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    ErrorKind, Grant, Node, RequestError,
-    execution::{
+    error::{ErrorKind, RequestError},
+    execution::{Executor, metering::read_thread_cpu_time, write_admission::WriteChecks},
+    message::{
         baton::{Baton, TransactionState},
-        metering::read_thread_cpu_time,
-        write_admission::WriteChecks,
+        grant::Grant,
     },
     peers::request_lease::RequestLease,
     replication::{owner::Owner, replica::Replica},
 };
 
-pub(crate) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
+pub(super) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
 const MAX_WRITER_BATCH_LENGTH: usize = 64;
 /// A batch of this age starts no further writer, so that slow writes do not add up to a waiter's timeout.
@@ -107,7 +107,7 @@ impl Job {
     }
 
     /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
-    fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+    pub fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
         let initial_cpu_time = read_thread_cpu_time();
         let (write_access, write_checks) = (self.owner.as_ref())
@@ -247,7 +247,11 @@ impl Owner {
     pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
         let ((sender, mut outcome), lease) = (oneshot::channel(), job.lease.clone());
         let writer = Arc::new(Mutex::new(Some((job, sender))));
-        self.writers.0.lock().push_back(writer.clone());
+        self.get_sessions()
+            .writers
+            .0
+            .lock()
+            .push_back(writer.clone());
         let report_panic = |_| {
             ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
         };
@@ -262,7 +266,7 @@ impl Owner {
                 write_guard = self.write_access.lock() => match write_guard {
                     Ok(write_guard) => {
                         let owner = self.clone();
-                        tokio::spawn(run_blocking(move || owner.writers.run_writers(write_guard)));
+                        tokio::spawn(run_blocking(move || owner.get_sessions().writers.run_writers(write_guard)));
                         continue;
                     }
                     Err(error) => error.into(),
@@ -276,24 +280,27 @@ impl Owner {
     }
 }
 
-impl Node {
+impl Executor {
     /// Runs `job` once, and meters it.
-    pub(crate) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
+    pub(super) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
         let (replica, is_owner) = (job.replica.clone(), job.owner.is_some());
         // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
         let needs_permits = !job.holds_write_lock();
         let may_block = !job.may_abort && replica.volume.count_missing_pages() > 0;
         let _cold_permits = match needs_permits && may_block {
-            true => {
-                Some((self.acquire_cold_thread(&replica, &job.workload, job.may_write())).await)
-            }
+            true => Some(
+                (self
+                    .admission
+                    .acquire_cold_thread(&replica, &job.workload, job.may_write()))
+                .await,
+            ),
             false => None,
         };
         let outcome = match job.owner.clone().filter(|_| job.needs_write_lock()) {
             Some((owner, _)) => owner.run_write_job(job).await?,
             None => {
                 let permits = match needs_permits {
-                    true => Some(self.acquire_thread(&replica).await),
+                    true => Some(self.admission.acquire_thread(&replica).await),
                     false => None,
                 };
                 run_blocking(move || (job.run(&mut None), permits).0).await?

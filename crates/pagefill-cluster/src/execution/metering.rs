@@ -4,17 +4,19 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use derive_new::new;
 use nix::time::ClockId;
 use pagefill_format::{ExecutionCost, TenantName, Usage, UsageRecord};
 use pagefill_hrana::StreamRequest;
 use pagefill_storage::{UsageWriter, delete_expired_usage};
-use pagefill_store::Store;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    ErrorKind, Node, RequestError,
+    error::{ErrorKind, RequestError},
     message::{Pipeline, Reply},
+    process::Process,
+    replication::replica_table::ReplicaTable,
 };
 
 /// A crash loses the counts of at most this time. It divides an hour.
@@ -41,40 +43,34 @@ struct PendingUsage {
     tenants: HashMap<TenantName, Usage>,
 }
 
+#[derive(new)]
 pub(crate) struct UsageMeter {
-    store: Store,
+    process: Arc<Process>,
+    replicas: Arc<ReplicaTable>,
+    #[new(default)]
     pending: Mutex<PendingUsage>,
+    #[new(into)]
     writer: tokio::sync::Mutex<UsageWriter>,
 }
 
 impl UsageMeter {
-    pub fn new(store: &Store, incarnation: u64) -> Self {
-        Self {
-            store: store.clone(),
-            pending: Mutex::default(),
-            writer: UsageWriter::new(store.clone(), incarnation).into(),
-        }
-    }
-
     fn update_usage(&self, tenant: &TenantName, update: impl FnOnce(&mut Usage)) {
         let mut pending = self.pending.lock();
-        (pending.start_ms).get_or_insert_with(|| self.store.get_unix_time_ms());
+        (pending.start_ms).get_or_insert_with(|| self.process.store.get_unix_time_ms());
         match pending.tenants.get_mut(tenant) {
             Some(usage) => update(usage),
             None => update(pending.tenants.entry(tenant.clone()).or_default()),
         }
     }
 
-    pub fn record_cost(&self, tenant: &TenantName, cost: ExecutionCost) {
+    pub(super) fn record_cost(&self, tenant: &TenantName, cost: ExecutionCost) {
         self.update_usage(tenant, |usage| usage.cost.add_cost(cost));
     }
-}
 
-impl Node {
     /// Counts a request if `result`, which it returns, is the answer to it. After a redirect, a refusal
     /// or an interruption, another server counts the request. A spool read continues a request that has
     /// been counted, so it counts only if it fails.
-    pub(crate) fn record_request(
+    pub fn record_request(
         &self,
         tenant: &TenantName,
         arrived_at: Instant,
@@ -85,24 +81,24 @@ impl Node {
             Ok(reply) => !is_spool_read && matches!(reply, Reply::Response { .. }),
             // Neither a revoked token nor a name without a tenant may add to anyone's usage.
             Err(error) => {
-                error.kind != ErrorKind::TokenRejected && self.find_replica(tenant).is_some()
+                error.kind != ErrorKind::TokenRejected
+                    && self.replicas.find_replica(tenant).is_some()
             }
         };
         if is_counted {
             let (latency, has_failed) = (arrived_at.elapsed(), result.is_err());
-            (self.meter).update_usage(tenant, |usage| usage.add_request(latency, has_failed));
+            self.update_usage(tenant, |usage| usage.add_request(latency, has_failed));
         }
         result
     }
 
     /// Stores everything that was counted before the call. After a failure the counts stay in memory.
-    pub(crate) async fn flush_usage(&self) -> Result<(), RequestError> {
+    pub async fn flush_usage(&self) -> Result<(), RequestError> {
         let flush = async {
-            let mut writer = self.meter.writer.lock().await;
-            let PendingUsage { start_ms, tenants } =
-                std::mem::take(&mut *self.meter.pending.lock());
+            let mut writer = self.writer.lock().await;
+            let PendingUsage { start_ms, tenants } = std::mem::take(&mut *self.pending.lock());
             let tenants = tenants.into_iter().collect();
-            let start_ms = start_ms.unwrap_or_else(|| self.store.get_unix_time_ms());
+            let start_ms = start_ms.unwrap_or_else(|| self.process.store.get_unix_time_ms());
             writer.add_usage(start_ms, &UsageRecord { tenants });
             writer.flush().await
         };
@@ -113,11 +109,11 @@ impl Node {
         })??)
     }
 
-    pub(crate) async fn run_metering(self: Arc<Self>) {
+    pub async fn run_metering(self: Arc<Self>) {
         let flush = async {
             loop {
                 // Flushes are aligned with the clock, so that none spans two hours.
-                let elapsed_ms = self.store.get_unix_time_ms() % FLUSH_INTERVAL_MS;
+                let elapsed_ms = self.process.store.get_unix_time_ms() % FLUSH_INTERVAL_MS;
                 sleep(Duration::from_millis(FLUSH_INTERVAL_MS - elapsed_ms)).await;
                 if let Err(error) = self.flush_usage().await {
                     tracing::warn!(%error, "cannot store usage yet");
@@ -126,8 +122,8 @@ impl Node {
         };
         let expire = async {
             loop {
-                sleep_until(self.get_next_tick(EXPIRY_INTERVAL)).await;
-                if let Err(error) = delete_expired_usage(&self.store).await {
+                sleep_until(self.process.get_next_tick(EXPIRY_INTERVAL)).await;
+                if let Err(error) = delete_expired_usage(&self.process.store).await {
                     tracing::warn!(%error, "cannot delete expired usage records");
                 }
             }

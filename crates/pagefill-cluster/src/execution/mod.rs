@@ -2,12 +2,36 @@
 
 pub(crate) mod admission;
 pub(crate) mod backpressure;
-pub(crate) mod baton;
 pub(crate) mod grant;
 pub(crate) mod idempotency;
 pub(crate) mod job;
 pub(crate) mod metering;
 pub(crate) mod pipeline;
 pub(crate) mod request_handlers;
+pub(crate) mod sessions;
 pub(crate) mod streams;
 pub(crate) mod write_admission;
+
+use std::sync::Arc;
+
+use derive_new::new;
+
+use crate::{
+    execution::{admission::Admission, metering::UsageMeter},
+    peers::Peers,
+    process::Process,
+    replication::{Replication, replica_table::ReplicaTable},
+    routing::routes::RouteTable,
+};
+
+/// Answers the reads and the attempts of writes that routers send.
+#[derive(new)]
+pub(crate) struct Executor {
+    process: Arc<Process>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    routes: Arc<RouteTable>,
+    replication: Arc<Replication>,
+    admission: Arc<Admission>,
+    meter: Arc<UsageMeter>,
+}

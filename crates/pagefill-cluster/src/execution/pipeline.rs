@@ -6,19 +6,19 @@ use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::{RequestId, Txid};
 use pagefill_hrana::StreamRequest;
 use pagefill_sql::{Access, Intent};
-use pagefill_sqlite::{MissStatistics, Workload};
+use pagefill_sqlite::MissStatistics;
 use pagefill_storage::run_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    ErrorKind, Node, RequestError,
+    error::{ErrorKind, RequestError},
     execution::{
+        Executor,
         admission::Permits,
-        baton::Baton,
         job::{Job, Outcome},
         streams::{TransactionStart, report_expired_stream},
     },
-    message::{Pipeline, Reply},
+    message::{Pipeline, Reply, baton::Baton, workload::may_read_after_commit},
     peers::request_lease::{RequestLease, report_expired_lease},
     replication::{
         commit::get_upload_allowance,
@@ -27,7 +27,6 @@ use crate::{
         replica::Replica,
     },
     request_log::log_slow_request,
-    workload::may_read_after_commit,
 };
 
 /// A new stream's request is repeated for this long after a `RunError::PageMemory`.
@@ -89,8 +88,11 @@ async fn create_owner_job(
     request_id: RequestId,
     lease: Option<&Arc<RequestLease>>,
 ) -> Result<(Job, Option<Arc<TransactionStart>>), RequestError> {
-    let mut transaction_start = owner.streams.get_transaction_start(&pipeline.baton);
-    let connection = owner.streams.resume(&pipeline.baton)?;
+    let mut transaction_start = owner
+        .get_sessions()
+        .streams
+        .get_transaction_start(&pipeline.baton);
+    let connection = owner.get_sessions().streams.resume(&pipeline.baton)?;
     let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
     let workload = pipeline
         .requests
@@ -103,10 +105,10 @@ async fn create_owner_job(
         && !matches!(workload.requests.last(), Some(StreamRequest::Close))
         && workload.requests != [StreamRequest::ReadSpool]
     {
-        drop(owner.stream_gate.read().await);
-        transaction_start = Some(owner.streams.create_transaction_start());
+        drop(owner.get_sessions().stream_gate.read().await);
+        transaction_start = Some(owner.get_sessions().streams.create_transaction_start());
         if connection.is_none() {
-            owner.streams.check_capacity()?;
+            owner.get_sessions().streams.check_capacity()?;
         }
     }
     let job = Job {
@@ -164,7 +166,7 @@ pub(crate) async fn wait_for_dependency(
     }
 }
 
-impl Node {
+impl Executor {
     /// Runs `job`, and fetches the pages that it misses.
     async fn run_with_prefetch(
         &self,
@@ -187,7 +189,9 @@ impl Node {
         if !outcome.is_aborted {
             return Ok(outcome);
         }
-        let _permits = self.admit_cold_request(&replica, pipeline.requests.get_byte_count())?;
+        let _permits = self
+            .admission
+            .admit_cold_request(&replica, pipeline.requests.get_byte_count())?;
         let misses = replica.database.prefetch(&workload).await;
         self.run_prefetched_job(job, misses).await
     }
@@ -219,8 +223,9 @@ impl Node {
         );
         Ok(match self.run_job(job).await {
             Ok(outcome) if outcome.is_aborted => {
-                let permits =
-                    self.admit_cold_request(replica, pipeline.requests.get_byte_count())?;
+                let permits = self
+                    .admission
+                    .admit_cold_request(replica, pipeline.requests.get_byte_count())?;
                 EarlyRun::Prefetched(permits, replica.database.prefetch(&workload).await)
             }
             Ok(outcome) => EarlyRun::Finished(state, outcome.into()),
@@ -229,7 +234,7 @@ impl Node {
     }
 
     /// Returns `None` if nothing was executed because `owner` has stepped down or `lease` has ended.
-    pub(crate) async fn execute_as_owner(
+    pub(super) async fn execute_as_owner(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         owner: &Arc<Owner>,
@@ -262,7 +267,7 @@ impl Node {
         if let Err(error) = self.check_grant(replica, pipeline.grant) {
             // The client has abandoned the stream, which would count toward the limit until its timeout.
             if pipeline.requests.is_only(StreamRequest::Close)
-                && let Ok(Some(connection)) = owner.streams.resume(&pipeline.baton)
+                && let Ok(Some(connection)) = owner.get_sessions().streams.resume(&pipeline.baton)
             {
                 run_blocking(move || drop(connection)).await;
             }
@@ -270,8 +275,8 @@ impl Node {
         }
         let (job, transaction_start) =
             create_owner_job(replica, owner, pipeline, request_id, lease).await?;
-        let _transaction =
-            (job.is_interactive()).then(|| owner.streams.track_running_transaction());
+        let _transaction = (job.is_interactive())
+            .then(|| owner.get_sessions().streams.track_running_transaction());
         // The stream is resumed first, so that this wait does not count as its idle time.
         owner.settle_writes(&self.peers).await?;
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
@@ -281,7 +286,7 @@ impl Node {
         if job.needs_write_lock() {
             // `WriteChecks` decides. This lets a predicted write wait without the lock.
             let wait = owner.wait_until_writable(replica);
-            match (self.overlap_prefetch(replica, Some(&job.workload), wait)).await {
+            match (replica.overlap_prefetch(Some(&job.workload), wait)).await {
                 Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
                 result => result?,
             }
@@ -359,10 +364,10 @@ impl Node {
         if let Some((stream_id, connection)) = outcome.stream.filter(|_| !is_cancelled) {
             // A request that was predicted to leave no state has not been counted yet.
             if is_read_only && pipeline.baton.stream.is_none() {
-                owner.streams.check_capacity()?;
+                owner.get_sessions().streams.check_capacity()?;
             }
-            let timeout = self.options.transaction_idle_timeout;
-            owner.streams.suspend(
+            let timeout = self.process.options.transaction_idle_timeout;
+            owner.get_sessions().streams.suspend(
                 stream_id,
                 connection,
                 &outcome.body,
@@ -370,7 +375,7 @@ impl Node {
                 timeout,
                 transaction_start,
             );
-            owner.stream_opened.notify_one();
+            owner.get_sessions().stream_opened.notify_one();
         }
         let times = [arrived_at, started_at, executed_at];
         log_slow_request(replica, "owner", times, outcome.misses);
@@ -379,7 +384,7 @@ impl Node {
     }
 
     /// Answers from a state that holds every commit that was revealed before the request arrived. No ownership is needed.
-    pub(crate) async fn execute_as_follower(
+    pub(super) async fn execute_as_follower(
         &self,
         replica: &Arc<Replica>,
         pipeline: &Pipeline,
@@ -449,22 +454,5 @@ impl Node {
             body: outcome.body,
             route: replica.get_route(),
         }))
-    }
-
-    /// Runs `step`, a round trip to the group or the log, and meanwhile fetches the pages that `workload` needs.
-    pub(crate) async fn overlap_prefetch<T>(
-        &self,
-        replica: &Replica,
-        workload: Option<&Arc<Workload>>,
-        step: impl Future<Output = T>,
-    ) -> T {
-        let prefetch = async {
-            if let Some(workload) = workload {
-                replica.database.prefetch(workload).await;
-            }
-            std::future::pending().await
-        };
-        // Reads that the prefetch has started go on, and the request joins them.
-        tokio::select! { biased; output = step => output, never = prefetch => never }
     }
 }

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Baton, ErrorKind, RequestError, execution::job::MAX_RECEIPT_RESPONSE_BYTES,
+    error::{ErrorKind, RequestError},
+    execution::job::MAX_RECEIPT_RESPONSE_BYTES,
+    message::baton::Baton,
     peers::request_lease::RequestLease,
 };
 

@@ -10,7 +10,8 @@ use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
 use pagefill_volume::Change;
 
 use crate::{
-    ErrorKind, Grant, RequestError,
+    error::{ErrorKind, RequestError},
+    message::grant::Grant,
     peers::request_lease::RequestLease,
     replication::{owner::Owner, replica::Replica},
 };
@@ -24,7 +25,7 @@ pub(crate) struct WriteChecks {
     grant: Grant,
     lease: Option<Arc<RequestLease>>,
     has_submitted_changes: AtomicBool,
-    /// Set once `Owner::committing_lease` is this request's.
+    /// Set once `ForwardedWrites::committing_lease` is this request's.
     has_begun_commit: AtomicBool,
     /// As of the request's first write. Its own commits cannot leave memory before it ends.
     page_memory: OnceLock<Result<(), RequestError>>,
@@ -71,6 +72,8 @@ impl WriteChecks {
         if stage == WriteStage::Commit {
             // First, so that a read which follows the lease's end waits for a commit that passes.
             self.owner
+                .get_sessions()
+                .forwarded_writes
                 .committing_lease
                 .send_replace(Some(lease.clone()));
             self.has_begun_commit.store(true, Relaxed);
@@ -95,7 +98,8 @@ impl WriteChecks {
         if let Some(lease) = (self.lease.as_ref()).filter(|_| self.has_begun_commit.load(Relaxed)) {
             // The next writer may have replaced it.
             let is_own = |other: &mut Arc<RequestLease>| Arc::ptr_eq(other, lease);
-            (self.owner.committing_lease).send_if_modified(|value| value.take_if(is_own).is_some());
+            (self.owner.get_sessions().forwarded_writes.committing_lease)
+                .send_if_modified(|value| value.take_if(is_own).is_some());
         }
     }
 }

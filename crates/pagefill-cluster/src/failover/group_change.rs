@@ -5,21 +5,29 @@
 
 use std::{sync::Arc, time::Duration};
 
+use derive_new::new;
 use futures::future::join_all;
 use pagefill_format::{Durability, NodeIdentity, Ownership, Seal, Successor};
 use pagefill_protocol::SealMode;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
-    Mechanism, Node,
+    balancing::group_selection::GroupSelector,
+    failover::store_access::StoreAccess,
+    membership::registry::Registry,
     message::{Reply, Request},
-    peers::{FAILURE_TIMEOUT, failure_detector::Liveness, request_lease::RequestLease},
-    placement::GroupPeers,
+    options::Mechanism,
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT, request_lease::RequestLease},
+    placement::{GroupPeers, Liveness},
+    process::Process,
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
         replica::Replica,
+        replica_table::ReplicaTable,
+        standby_feed::{HEARTBEAT_INTERVAL, PlannedMove},
     },
-    standby::updates::{HEARTBEAT_INTERVAL, PlannedMove},
+    routing::Router,
+    shared_wait::SharedWaits,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,8 +35,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HEALTHY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A failed peer is replaced after this, which a short stall does not reach, plus a random share of the spread.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
-/// A rack holds more peers in a larger cluster. The spread is 6 s for 600 servers.
-const SPREAD_PER_MEMBER: Duration = Duration::from_millis(10);
 /// An owner that reaches neither peer may be the one that is cut off, so without a waiting request
 /// it gives its standby this long to take over.
 const ISOLATION_DELAY: Duration = Duration::from_secs(5);
@@ -37,46 +43,25 @@ const WRITE_CHECK_VALIDITY: Duration = Duration::from_secs(2);
 /// How long a draining server waits for each owner to replace it.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl From<&Ownership> for GroupPeers {
-    fn from(ownership: &Ownership) -> Self {
-        Self {
-            standby: ownership.standby.clone(),
-            witness: ownership.witness.clone(),
-        }
-    }
+#[derive(new)]
+pub(crate) struct GroupChanges {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    router: Arc<Router>,
+    selector: Arc<GroupSelector>,
+    store_access: Arc<StoreAccess>,
+    /// The waits of healthy groups for a defect of a peer, keyed by incarnation.
+    #[new(default)]
+    defect_waits: SharedWaits<u64>,
 }
 
-impl Replica {
-    pub fn get_peers(&self) -> GroupPeers {
-        (self.log.lock_head().state.ownership.as_ref())
-            .map_or_else(GroupPeers::default, GroupPeers::from)
-    }
-}
-
-impl Node {
-    /// Returns the group of this server and `peers`. It is replicated only if it spans three racks.
-    pub(crate) fn create_ownership(&self, peers: GroupPeers, durability: Durability) -> Ownership {
-        let is_complete = peers.count_racks_and_servers(&self.identity) == (3, 3);
-        let mut peers = peers.iter().cloned();
-        let (standby, witness) = (peers.next(), peers.next());
-        let witness = witness.filter(|_| !self.options.is_disabled(Mechanism::Witness));
-        Ownership {
-            owner: self.identity.clone(),
-            is_replicated: durability == Durability::Replicated && is_complete && witness.is_some(),
-            standby,
-            witness,
-        }
-    }
-
-    /// Returns a random delay that spreads the work after a rack's loss.
-    pub(crate) fn draw_spread_delay(&self) -> Duration {
-        (SPREAD_PER_MEMBER * self.get_members().len() as u32).mul_f64(fastrand::f64())
-    }
-
+impl GroupChanges {
     /// Returns once every owner has taken this draining server out of its groups, or has had time to.
-    pub(crate) async fn leave_groups(&self) {
-        let request = Request::ReplacePeer(self.identity.clone());
-        let members = self.sample_peers(usize::MAX);
+    pub async fn leave_groups(&self) {
+        let request = Request::ReplacePeer(self.process.identity.clone());
+        let members = self.registry.sample_peers(usize::MAX);
         join_all(
             members
                 .iter()
@@ -86,9 +71,9 @@ impl Node {
     }
 
     /// Returns once no group that this server owns has the draining `peer` in it.
-    pub(crate) async fn replace_peer(&self, peer: &NodeIdentity) {
+    pub async fn replace_peer(&self, peer: &NodeIdentity) {
         let list_affected = || {
-            let owners = self.list_owners().into_iter();
+            let owners = self.replicas.list_owners().into_iter();
             owners.filter(|(replica, _)| replica.get_peers().iter().any(|member| member == peer))
         };
         let replace = async {
@@ -113,7 +98,7 @@ enum Defect {
     Planned,
 }
 
-impl Node {
+impl GroupChanges {
     /// Returns why `peer` should leave its groups as of its last ping, and starts the next when that is due.
     fn inspect_peer(&self, peer: &NodeIdentity) -> Option<Defect> {
         let defect = match self.peers.get_load(peer) {
@@ -122,7 +107,7 @@ impl Node {
             Some(load) if load.is_cut_off => Some(Defect::FailedPeer),
             _ => None,
         };
-        let ping_interval = match defect.is_some() || self.has_other_process(peer) {
+        let ping_interval = match defect.is_some() || self.registry.has_other_process(peer) {
             true => CHECK_INTERVAL / 2,
             false => HEARTBEAT_INTERVAL,
         };
@@ -136,18 +121,236 @@ impl Node {
             return std::future::pending().await;
         };
         let create_wait = || {
-            let (node, peer) = (self.clone(), peer.clone());
+            let (group_changes, peer) = (self.clone(), peer.clone());
             async move {
-                while node.inspect_peer(&peer).is_none() {
-                    sleep_until(node.get_next_tick(CHECK_INTERVAL)).await;
+                while group_changes.inspect_peer(&peer).is_none() {
+                    sleep_until(group_changes.process.get_next_tick(CHECK_INTERVAL)).await;
                 }
             }
         };
-        (self
-            .peers
-            .defect_waits
-            .join_wait(peer.incarnation, create_wait))
-        .await;
+        (self.defect_waits.join_wait(peer.incarnation, create_wait)).await;
+    }
+
+    /// Sets the tenant's level. When that is `Bucket`, every earlier commit is in the bucket on return.
+    pub async fn set_durability(
+        &self,
+        owner: &Owner,
+        replica: &Replica,
+        durability: Durability,
+        lease: &RequestLease,
+    ) -> Reply {
+        let change = async {
+            if owner
+                .wait_until_stored(replica, Default::default())
+                .await
+                .is_err()
+            {
+                return Reply::Refused;
+            }
+            // An undecided seal may be that of an earlier request for another level.
+            while replica.driver.get_status().is_sealing
+                || replica.log.lock_head().state.durability != durability
+            {
+                if owner.stepped_down.is_cancelled() {
+                    return Reply::Interrupted;
+                }
+                let (tenant, size, current) =
+                    (&replica.tenant, replica.get_size(), replica.get_peers());
+                let peers = self
+                    .selector
+                    .find_better_group(tenant, size, &current)
+                    .await
+                    .unwrap_or(current);
+                if !lease.is_valid() {
+                    return Reply::Interrupted;
+                }
+                if !owner
+                    .change_group(
+                        replica,
+                        self.selector.create_ownership(peers, durability),
+                        Some(durability),
+                    )
+                    .await
+                {
+                    sleep(Duration::from_millis(20)).await;
+                }
+            }
+            Reply::Done
+        };
+        timeout(DURABILITY_TIMEOUT, change)
+            .await
+            .unwrap_or(Reply::Interrupted)
+    }
+
+    /// Returns the peers that may stay, and the most urgent reason for a change.
+    fn inspect_group(
+        &self,
+        owner: &Owner,
+        replica: &Replica,
+        current: &GroupPeers,
+    ) -> (GroupPeers, Option<Defect>) {
+        let mut defect = replica
+            .driver
+            .get_status()
+            .is_refused
+            .then_some(Defect::FailedPeer);
+        let mut keep_working_peer = |peer: &Option<NodeIdentity>| {
+            let peer = peer.as_ref()?;
+            let peer_defect = self.inspect_peer(peer);
+            defect = defect.max(peer_defect);
+            peer_defect.is_none().then(|| peer.clone())
+        };
+        let mut kept = GroupPeers {
+            standby: keep_working_peer(&current.standby),
+            witness: keep_working_peer(&current.witness),
+        };
+        if current.witness.is_some() && kept.iter().next().is_none() {
+            defect = defect.max(Some(Defect::NoMajority));
+        }
+        let mut planned_move = owner.standby_feed.planned_move.lock();
+        planned_move.take_if(|planned| self.peers.get_liveness(&planned.target) == Liveness::Dead);
+        if let Some(PlannedMove {
+            target,
+            is_target_loaded: true,
+            ..
+        }) = &*planned_move
+            && current.standby.as_ref() != Some(target)
+        {
+            let witness = kept
+                .iter()
+                .filter(|peer| peer.rack != target.rack)
+                .last()
+                .cloned();
+            (kept.standby, kept.witness) = (Some(target.clone()), witness);
+            defect = Some(Defect::Planned);
+        }
+        (kept, defect)
+    }
+
+    pub async fn run_group_changes(self: Arc<Self>, owner: Arc<Owner>, replica: Arc<Replica>) {
+        let (mut epoch, mut defect_start) = (None, None);
+        let (mut settle_at, mut improve_at) = (Instant::now(), Instant::now());
+        let mut members = self.registry.members.subscribe();
+        let mut writable_at: Option<Instant> = None;
+        loop {
+            if epoch.replace(owner.get_epoch()) != epoch {
+                self.router
+                    .announce_route(&replica.tenant, replica.get_route());
+                (settle_at, defect_start) = (
+                    Instant::now() + CHECK_INTERVAL + self.registry.draw_spread_delay() / 4,
+                    None,
+                );
+            }
+            let (status, current) = (replica.driver.get_status(), replica.get_peers());
+            let (durability, is_unsettled) = {
+                let state = &replica.log.lock_head().state;
+                (state.durability, !state.unsettled.is_empty())
+            };
+            // A record tells successors that earlier groups are fenced, so that none waits for them again.
+            if is_unsettled
+                && status.is_settled
+                && status.unstored_count == 0
+                && Instant::now() >= settle_at
+            {
+                owner.submit_empty_entry();
+            }
+            let (kept, defect) = self.inspect_group(&owner, &replica, &current);
+            defect_start = defect.and(
+                defect_start.or_else(|| Some((Instant::now(), self.registry.draw_spread_delay()))),
+            );
+            let durable_txid = *owner.durable_txid.borrow();
+            let has_waiting_request = replica.driver.has_undecided_read()
+                || owner.has_waiting_writer()
+                || owner.commits.lock().get_age_after(durable_txid).is_some();
+            let is_due = defect
+                .zip(defect_start)
+                .is_some_and(|(defect, (since, spread))| match defect {
+                    Defect::FailedPeer => since.elapsed() >= REPLACEMENT_DELAY + spread,
+                    // No takeover by a restarted peer is to be expected.
+                    Defect::NoMajority
+                        if current
+                            .iter()
+                            .all(|peer| self.registry.has_other_process(peer)) =>
+                    {
+                        has_waiting_request || since.elapsed() >= spread
+                    }
+                    Defect::NoMajority => has_waiting_request || since.elapsed() >= ISOLATION_DELAY,
+                    Defect::Planned => true,
+                });
+            if members.has_changed().unwrap_or(false) {
+                members.mark_unchanged();
+                improve_at = improve_at.min(Instant::now() + self.registry.draw_spread_delay());
+            }
+            let (tenant, size) = (&replica.tenant, replica.get_size());
+            let may_grow = !self.process.options.is_disabled(Mechanism::Standby)
+                && (current.standby.is_none()
+                    || !self.process.options.is_disabled(Mechanism::Witness));
+            let peers = if is_due
+                || owner
+                    .get_sessions()
+                    .requests
+                    .remove_expired_requests(owner.get_epoch())
+            {
+                let peers = self.selector.find_group(tenant, size, &kept).await;
+                let is_refused = |planned: &mut PlannedMove| {
+                    kept.standby.as_ref() == Some(&planned.target) && kept.standby != peers.standby
+                };
+                owner.standby_feed.planned_move.lock().take_if(is_refused);
+                Some(peers)
+            } else if defect.is_none() && Instant::now() >= improve_at && may_grow {
+                improve_at = Instant::now() + HEARTBEAT_INTERVAL;
+                // A move can take hours, and its target may be the standby.
+                let keeps_move = |better: &GroupPeers| {
+                    better.standby == current.standby || !owner.standby_feed.is_move_planned()
+                };
+                (self
+                    .selector
+                    .find_better_group(tenant, size, &current)
+                    .await)
+                    .filter(keeps_move)
+            } else {
+                None
+            };
+            // A replicated group works without the store, and its seal would stop it until the store
+            // returns. The peer may have recovered by then.
+            if peers.is_some()
+                && replica.log.lock_head().state.may_have_unshipped_tail()
+                && writable_at.is_none_or(|time| time.elapsed() > WRITE_CHECK_VALIDITY)
+            {
+                self.store_access.wait_until_writable(&replica).await;
+                writable_at = Some(Instant::now());
+                continue;
+            }
+            // A level that was set meanwhile began a new epoch.
+            if let Some(peers) = peers.filter(|_| epoch == Some(owner.get_epoch())) {
+                let ownership = self.selector.create_ownership(peers, durability);
+                let members: Vec<_> = ownership.iter_members().map(|member| &member.id).collect();
+                tracing::debug!(%tenant, ?defect, ?members, "changing the group");
+                owner.change_group(&replica, ownership, None).await;
+                sleep(CHECK_INTERVAL / 10).await;
+            }
+            let check_due = owner.group_check_due.notified();
+            if defect.is_some() || is_unsettled || owner.standby_feed.is_move_planned() {
+                _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
+                continue;
+            }
+            let is_complete = current.count_racks_and_servers(&self.process.identity) == (3, 3);
+            let is_improvable = may_grow && !is_complete;
+            let deadline = match is_improvable && self.registry.get_members().len() > 1 {
+                true => improve_at.max(self.process.get_next_tick(CHECK_INTERVAL)),
+                false => Instant::now() + HEALTHY_CHECK_INTERVAL,
+            };
+            // A clone, so that the next round still sees the change.
+            let mut later_members = members.clone();
+            tokio::select! {
+                biased;
+                () = check_due => {}
+                () = self.wait_for_defect(current.standby.as_ref()) => {}
+                () = self.wait_for_defect(current.witness.as_ref()) => {}
+                Ok(()) = later_members.changed(), if is_improvable => {}
+                () = sleep_until(deadline) => {}
+            }
+        }
     }
 }
 
@@ -168,212 +371,5 @@ impl Owner {
                 .driver
                 .begin_seal(self.get_epoch(), seal, SealMode::Immediate, None, None);
         has_won.await.unwrap_or(false)
-    }
-
-    /// Sets the tenant's level. When that is `Bucket`, every earlier commit is in the bucket on return.
-    pub async fn set_durability(
-        &self,
-        node: &Node,
-        replica: &Replica,
-        durability: Durability,
-        lease: &RequestLease,
-    ) -> Reply {
-        let change = async {
-            if self
-                .wait_until_stored(replica, Default::default())
-                .await
-                .is_err()
-            {
-                return Reply::Refused;
-            }
-            // An undecided seal may be that of an earlier request for another level.
-            while replica.driver.get_status().is_sealing
-                || replica.log.lock_head().state.durability != durability
-            {
-                if self.stepped_down.is_cancelled() {
-                    return Reply::Interrupted;
-                }
-                let (tenant, size, current) =
-                    (&replica.tenant, replica.get_size(), replica.get_peers());
-                let peers = node
-                    .find_better_group(tenant, size, &current)
-                    .await
-                    .unwrap_or(current);
-                if !lease.is_valid() {
-                    return Reply::Interrupted;
-                }
-                if !self
-                    .change_group(
-                        replica,
-                        node.create_ownership(peers, durability),
-                        Some(durability),
-                    )
-                    .await
-                {
-                    sleep(Duration::from_millis(20)).await;
-                }
-            }
-            Reply::Done
-        };
-        timeout(DURABILITY_TIMEOUT, change)
-            .await
-            .unwrap_or(Reply::Interrupted)
-    }
-
-    /// Returns the peers that may stay, and the most urgent reason for a change.
-    fn inspect_group(
-        &self,
-        node: &Node,
-        replica: &Replica,
-        current: &GroupPeers,
-    ) -> (GroupPeers, Option<Defect>) {
-        let mut defect = replica
-            .driver
-            .get_status()
-            .is_refused
-            .then_some(Defect::FailedPeer);
-        let mut keep_working_peer = |peer: &Option<NodeIdentity>| {
-            let peer = peer.as_ref()?;
-            let peer_defect = node.inspect_peer(peer);
-            defect = defect.max(peer_defect);
-            peer_defect.is_none().then(|| peer.clone())
-        };
-        let mut kept = GroupPeers {
-            standby: keep_working_peer(&current.standby),
-            witness: keep_working_peer(&current.witness),
-        };
-        if current.witness.is_some() && kept.iter().next().is_none() {
-            defect = defect.max(Some(Defect::NoMajority));
-        }
-        let mut planned_move = self.replication.planned_move.lock();
-        planned_move.take_if(|planned| node.peers.get_liveness(&planned.target) == Liveness::Dead);
-        if let Some(PlannedMove {
-            target,
-            is_target_loaded: true,
-            ..
-        }) = &*planned_move
-            && current.standby.as_ref() != Some(target)
-        {
-            let witness = kept
-                .iter()
-                .filter(|peer| peer.rack != target.rack)
-                .last()
-                .cloned();
-            (kept.standby, kept.witness) = (Some(target.clone()), witness);
-            defect = Some(Defect::Planned);
-        }
-        (kept, defect)
-    }
-
-    pub async fn run_group_changes(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
-        let (mut epoch, mut defect_start) = (None, None);
-        let (mut settle_at, mut improve_at) = (Instant::now(), Instant::now());
-        let mut members = node.members.subscribe();
-        let mut writable_at: Option<Instant> = None;
-        loop {
-            if epoch.replace(self.get_epoch()) != epoch {
-                node.announce_route(&replica);
-                (settle_at, defect_start) = (
-                    Instant::now() + CHECK_INTERVAL + node.draw_spread_delay() / 4,
-                    None,
-                );
-            }
-            let (status, current) = (replica.driver.get_status(), replica.get_peers());
-            let (durability, is_unsettled) = {
-                let state = &replica.log.lock_head().state;
-                (state.durability, !state.unsettled.is_empty())
-            };
-            // A record tells successors that earlier groups are fenced, so that none waits for them again.
-            if is_unsettled
-                && status.is_settled
-                && status.unstored_count == 0
-                && Instant::now() >= settle_at
-            {
-                self.submit_empty_entry();
-            }
-            let (kept, defect) = self.inspect_group(&node, &replica, &current);
-            defect_start = defect
-                .and(defect_start.or_else(|| Some((Instant::now(), node.draw_spread_delay()))));
-            let durable_txid = *self.durable_txid.borrow();
-            let has_waiting_request = replica.driver.has_undecided_read()
-                || self.has_waiting_writer()
-                || self.commits.lock().get_age_after(durable_txid).is_some();
-            let is_due = defect
-                .zip(defect_start)
-                .is_some_and(|(defect, (since, spread))| match defect {
-                    Defect::FailedPeer => since.elapsed() >= REPLACEMENT_DELAY + spread,
-                    // No takeover by a restarted peer is to be expected.
-                    Defect::NoMajority
-                        if current.iter().all(|peer| node.has_other_process(peer)) =>
-                    {
-                        has_waiting_request || since.elapsed() >= spread
-                    }
-                    Defect::NoMajority => has_waiting_request || since.elapsed() >= ISOLATION_DELAY,
-                    Defect::Planned => true,
-                });
-            if members.has_changed().unwrap_or(false) {
-                members.mark_unchanged();
-                improve_at = improve_at.min(Instant::now() + node.draw_spread_delay());
-            }
-            let (tenant, size) = (&replica.tenant, replica.get_size());
-            let may_grow = !node.options.is_disabled(Mechanism::Standby)
-                && (current.standby.is_none() || !node.options.is_disabled(Mechanism::Witness));
-            let peers = if is_due || self.requests.remove_expired_requests(self.get_epoch()) {
-                let peers = node.find_group(tenant, size, &kept).await;
-                let is_refused = |planned: &mut PlannedMove| {
-                    kept.standby.as_ref() == Some(&planned.target) && kept.standby != peers.standby
-                };
-                self.replication.planned_move.lock().take_if(is_refused);
-                Some(peers)
-            } else if defect.is_none() && Instant::now() >= improve_at && may_grow {
-                improve_at = Instant::now() + HEARTBEAT_INTERVAL;
-                // A move can take hours, and its target may be the standby.
-                let keeps_move = |better: &GroupPeers| {
-                    better.standby == current.standby || !self.replication.is_move_planned()
-                };
-                (node.find_better_group(tenant, size, &current).await).filter(keeps_move)
-            } else {
-                None
-            };
-            // A replicated group works without the store, and its seal would stop it until the store
-            // returns. The peer may have recovered by then.
-            if peers.is_some()
-                && replica.log.lock_head().state.may_have_unshipped_tail()
-                && writable_at.is_none_or(|time| time.elapsed() > WRITE_CHECK_VALIDITY)
-            {
-                node.wait_until_writable(&replica).await;
-                writable_at = Some(Instant::now());
-                continue;
-            }
-            // A level that was set meanwhile began a new epoch.
-            if let Some(peers) = peers.filter(|_| epoch == Some(self.get_epoch())) {
-                let ownership = node.create_ownership(peers, durability);
-                let members: Vec<_> = ownership.iter_members().map(|member| &member.id).collect();
-                tracing::debug!(%tenant, ?defect, ?members, "changing the group");
-                self.change_group(&replica, ownership, None).await;
-                sleep(CHECK_INTERVAL / 10).await;
-            }
-            let check_due = self.group_check_due.notified();
-            if defect.is_some() || is_unsettled || self.replication.is_move_planned() {
-                _ = timeout_at(node.get_next_tick(CHECK_INTERVAL), check_due).await;
-                continue;
-            }
-            let is_complete = current.count_racks_and_servers(&node.identity) == (3, 3);
-            let is_improvable = may_grow && !is_complete;
-            let deadline = match is_improvable && node.get_members().len() > 1 {
-                true => improve_at.max(node.get_next_tick(CHECK_INTERVAL)),
-                false => Instant::now() + HEALTHY_CHECK_INTERVAL,
-            };
-            // A clone, so that the next round still sees the change.
-            let mut later_members = members.clone();
-            tokio::select! {
-                biased;
-                () = check_due => {}
-                () = node.wait_for_defect(current.standby.as_ref()) => {}
-                () = node.wait_for_defect(current.witness.as_ref()) => {}
-                Ok(()) = later_members.changed(), if is_improvable => {}
-                () = sleep_until(deadline) => {}
-            }
-        }
     }
 }

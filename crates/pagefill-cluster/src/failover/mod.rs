@@ -1,7 +1,9 @@
 //! Changes of a tenant's owner and of its group.
 
 pub(crate) mod group_change;
-pub(crate) mod overload;
+pub(crate) mod handover;
+pub(crate) mod open_limit;
 pub(crate) mod owner_lookup;
 pub(crate) mod store_access;
+pub(crate) mod successor_requests;
 pub(crate) mod takeover;

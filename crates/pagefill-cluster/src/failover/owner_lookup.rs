@@ -3,14 +3,29 @@
 
 use std::{
     future::pending,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
+use derive_new::new;
+use pagefill_format::TenantName;
+use pagefill_sql::Intent;
+use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    ErrorKind, RequestError, failover::takeover::SEAL_TIMEOUT,
-    routing::router::MAX_ROUTING_TIMEOUT, shared_wait::SharedWaits,
+    error::{ErrorKind, RequestError},
+    execution::admission::Admission,
+    failover::{
+        open_limit::{OpenAdmission, OpenLimit},
+        takeover::{SEAL_TIMEOUT, TakeoverCause, Takeovers},
+    },
+    message::{Reply, route::Route, workload::PipelineRequests},
+    replication::{Replication, replica::Replica, replica_table::ReplicaTable},
+    routing::rounds::MAX_ROUTING_TIMEOUT,
+    shared_wait::SharedWaits,
 };
 
 /// Joins the running lookup for `has_request`, or starts one with `create_lookup`.
@@ -60,6 +75,89 @@ where
         () = wait_for_deadline => Err(ErrorKind::Unavailable.with_message(format!(
             "cannot find the tenant's owner in {MAX_ROUTING_TIMEOUT:?}"
         ))),
+    }
+}
+
+/// A tenant's lookups, by `has_request`.
+type RunningLookups = SharedWaits<bool, Result<Route, RequestError>>;
+
+/// Answers routers' requests for a live owner.
+#[derive(new)]
+pub(crate) struct OwnerLookups {
+    replicas: Arc<ReplicaTable>,
+    replication: Arc<Replication>,
+    admission: Arc<Admission>,
+    takeovers: Arc<Takeovers>,
+    #[new(default)]
+    open_limit: OpenLimit,
+}
+
+impl OwnerLookups {
+    pub async fn handle_acquire(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        prefetch: Option<PipelineRequests>,
+        known_route: Option<Route>,
+    ) -> Result<Reply, RequestError> {
+        // A lookup may precede the commit that the admitted requests wait for, so it needs no admission.
+        if let Some((replica, _)) = self.replicas.find_owner(tenant) {
+            return Ok(Reply::Route(replica.get_route()));
+        }
+        if let Some(reply) = self.replication.find_redirect(tenant, known_route.as_ref()) {
+            return Ok(reply);
+        }
+        let _open_admission = self.admit_open(tenant).await?;
+        let open = || self.replication.open_replica(tenant, Priority::Urgent);
+        let find_route = async |replica: Arc<Replica>| {
+            replica.follower.lock().last_use = Instant::now();
+            let workload = match &prefetch {
+                Some(requests) => Some(requests.load_workload(Default::default()).await?),
+                None => None,
+            };
+            let has_request = workload
+                .as_ref()
+                .is_some_and(|workload| workload.intent != Intent::ReadOnly);
+            let create_lookup = || {
+                let (owner_lookups, replica) = (self.clone(), replica.clone());
+                async move {
+                    let _permits = owner_lookups.admission.admit_request(&replica, 0)?;
+                    let cause = TakeoverCause::Demand { has_request };
+                    owner_lookups
+                        .takeovers
+                        .acquire_ownership(&replica, cause)
+                        .await
+                }
+            };
+            let get_owned_route = || replica.get_owner().map(|_| replica.get_route());
+            let lookups = replica.extensions.get::<RunningLookups>();
+            let takeover = join_lookup(lookups, has_request, create_lookup, get_owned_route);
+            replica.overlap_prefetch(workload.as_ref(), takeover).await
+        };
+        let acquire = async |replica: Arc<Replica>| {
+            let wait = std::pin::pin!(find_route(replica.clone()));
+            self.admission.limit_lookup_wait(&replica, wait).await
+        };
+        match acquire(open().await?).await {
+            // The replica may have been that of a deleted tenant, whose name is in use again.
+            Err(error) if error.kind == ErrorKind::TenantNotFound => acquire(open().await?).await,
+            result => result,
+        }
+        .map(Reply::Route)
+    }
+
+    /// Waits until a lookup may open `tenant`, for at most `OPEN_QUEUE_TIMEOUT`. Returns `None` if
+    /// `tenant` is open already.
+    async fn admit_open(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<Option<Arc<OpenAdmission>>, RequestError> {
+        if self.replicas.find_replica(tenant).is_some() {
+            return Ok(None);
+        }
+        let (owner_lookups, name) = (self.clone(), tenant.clone());
+        let is_open = move || owner_lookups.replicas.find_replica(&name).is_some();
+        let admission = self.open_limit.wait_for_admission(tenant, is_open).await?;
+        Ok(Some(admission))
     }
 }
 

@@ -4,7 +4,6 @@
 //! must answer nothing here, while it answers the same request elsewhere.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,30 +11,34 @@ use std::{
     time::Duration,
 };
 
+use derive_new::new;
 use futures::future::{join, join_all};
 use pagefill_format::{NodeIdentity, TenantName, Txid};
 use pagefill_storage::{StorageError, TenantBucket};
 use pagefill_store::{Priority, Store};
-use tokio::{
-    task::JoinHandle,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    Node,
-    execution::backpressure::MAX_BUCKET_LAG_BYTES,
-    message::{Reply, Request, TenantRequest, wire::LEASE_VERSION},
-    peers::{FAILURE_TIMEOUT, failure_detector::Liveness},
-    placement::GroupPeers,
-    replication::{commit::STALL_THRESHOLD, owner::Owner, replica::Replica},
+    balancing::group_selection::GroupSelector,
+    membership::registry::Registry,
+    message::{Reply, Request, TenantRequest},
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT, inbound::LEASE_VERSION},
+    placement::{GroupPeers, Liveness},
+    process::Process,
+    replication::{
+        commit::{MAX_BUCKET_LAG_BYTES, STALL_THRESHOLD},
+        owner::Owner,
+        replica::Replica,
+    },
+    shared_wait::SharedWaits,
 };
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// This many checks in a row must agree.
 const CHECK_COUNT: u32 = 3;
 const SAMPLED_PEER_COUNT: usize = 6;
 /// A peer's probe must be answered within `CHECK_INTERVAL`, and this server's not within this.
-const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Bounds a peer's probe of a prefix's reads. Its caller may apply a shorter timeout.
 const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -71,7 +74,7 @@ async fn probe_prefix_reads(store: &Store, tenant: &TenantName, probe_timeout: D
 
 impl Replica {
     /// Returns whether this server's commits or its seal have waited long for the store.
-    fn is_stalled(&self) -> bool {
+    pub fn is_stalled(&self) -> bool {
         // Replicated commits are durable without the store. They wait for it only once they exceed
         // the bucket's lag, and writes are refused once they fill the page memory.
         let is_holding_writes = |owner: &Owner| {
@@ -92,35 +95,39 @@ impl Replica {
     }
 }
 
-impl Node {
-    pub(crate) fn is_cut_off(&self) -> bool {
-        *self.bucket_lease.is_cut_off.borrow()
-    }
+/// Compares the store access of this server with that of its peers.
+#[derive(new)]
+pub(crate) struct StoreAccess {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    selector: Arc<GroupSelector>,
+    /// The waits of `wait_until_writable`.
+    #[new(default)]
+    write_checks: SharedWaits<TenantName>,
+}
 
-    pub(crate) fn has_store_access(&self) -> bool {
-        self.bucket_lease.is_live() && !self.is_cut_off()
-    }
-
+impl StoreAccess {
     /// Returns `Reply::Done` if the tenant's commits would be prompt on this server.
-    pub(crate) async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
-        let is_prompt = !self.store.is_overloaded()
-            && probe_write(&self.store, tenant, CHECK_INTERVAL).await
-            && !self.store.is_overloaded();
+    pub async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
+        let is_prompt = !self.process.store.is_overloaded()
+            && probe_write(&self.process.store, tenant, CHECK_INTERVAL).await
+            && !self.process.store.is_overloaded();
         match is_prompt {
             true => Reply::Done,
             false => Reply::Refused,
         }
     }
 
-    pub(crate) async fn answer_layer_write_probe(&self, tenant: &TenantName) -> Reply {
-        match probe_layer_write(&self.store, tenant, CHECK_INTERVAL).await {
+    pub async fn answer_layer_write_probe(&self, tenant: &TenantName) -> Reply {
+        match probe_layer_write(&self.process.store, tenant, CHECK_INTERVAL).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
     }
 
-    pub(crate) async fn answer_prefix_read_probe(&self, tenant: &TenantName) -> Reply {
-        match probe_prefix_reads(&self.store, tenant, MAX_PEER_READ_TIMEOUT).await {
+    pub async fn answer_prefix_read_probe(&self, tenant: &TenantName) -> Reply {
+        match probe_prefix_reads(&self.process.store, tenant, MAX_PEER_READ_TIMEOUT).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
@@ -130,14 +137,14 @@ impl Node {
     /// to which it can pass the tenant on. The store must also answer GETs, which every seal needs,
     /// and listings on a standby or a draining server, where a takeover follows.
     /// Concurrent calls share their requests.
-    pub(crate) async fn wait_until_writable(self: &Arc<Self>, replica: &Arc<Replica>) {
+    pub(super) async fn wait_until_writable(self: &Arc<Self>, replica: &Arc<Replica>) {
         let create_wait = || {
-            let (node, replica) = (self.clone(), replica.clone());
+            let (store_access, replica) = (self.clone(), replica.clone());
             async move {
                 let has_read = AtomicBool::new(false);
                 let write = async {
-                    let key = format_probe_key(&node.store, &replica.tenant);
-                    let probe = async || Ok(node.store.probe_write(&key).await?);
+                    let key = format_probe_key(&store_access.process.store, &replica.tenant);
+                    let probe = async || Ok(store_access.process.store.probe_write(&key).await?);
                     _ = replica.retry_forever(probe).await;
                 };
                 let ask_peer = async {
@@ -145,8 +152,9 @@ impl Node {
                     loop {
                         sleep(OWNER_PROBE_TIMEOUT).await;
                         // A failover from a server that can only read must not depend on the peers' read latency.
-                        let needs_peer_reads = !has_read.load(Relaxed) && !node.is_cut_off();
-                        let successor = node.find_writable_successor(
+                        let needs_peer_reads =
+                            !has_read.load(Relaxed) && !store_access.process.is_cut_off();
+                        let successor = store_access.find_writable_successor(
                             &replica,
                             needs_peer_reads.then_some(read_timeout),
                         );
@@ -158,14 +166,21 @@ impl Node {
                     }
                 };
                 // A standby's seal follows a read of the log's end, which shares this round trip.
-                let needs_reads = replica.is_current_standby(&node.identity) || node.is_draining();
+                let needs_reads = replica.is_current_standby(&store_access.process.identity)
+                    || store_access.process.is_draining();
                 let read_log = async || match replica.probe_log().await {
                     Err(error @ StorageError::Store(_)) => Err(error),
                     // Waiting repairs no damaged log.
                     _ => Ok(()),
                 };
-                let key = format_probe_key(&node.store, &replica.tenant);
-                let read_key = async || Ok(node.store.get(&key, Priority::Commit).await?);
+                let key = format_probe_key(&store_access.process.store, &replica.tenant);
+                let read_key = async || {
+                    Ok(store_access
+                        .process
+                        .store
+                        .get(&key, Priority::Commit)
+                        .await?)
+                };
                 let read = async {
                     match needs_reads {
                         true => replica.retry_forever(read_log).await,
@@ -180,7 +195,9 @@ impl Node {
                 }
             }
         };
-        replica.driver.write_checks.join_wait((), create_wait).await;
+        self.write_checks
+            .join_wait(replica.tenant.clone(), create_wait)
+            .await;
     }
 
     async fn can_peer_write(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
@@ -203,11 +220,11 @@ impl Node {
     /// Reads a key under a random prefix, so that the failure of one prefix proves nothing.
     async fn probe_read(&self, probe_timeout: Duration) -> bool {
         let key = format!("{:02x}/access-check", fastrand::u8(..));
-        let read = self.bucket_lease.store.get(&key, Priority::Commit);
+        let read = self.process.bucket_lease.store.get(&key, Priority::Commit);
         matches!(timeout(probe_timeout, read).await, Ok(Ok(_)))
     }
 
-    pub(crate) async fn answer_read_probe(&self) -> Reply {
+    pub async fn answer_read_probe(&self) -> Reply {
         match self.probe_read(CHECK_INTERVAL).await {
             true => Reply::Done,
             false => Reply::Refused,
@@ -220,7 +237,7 @@ impl Node {
     where
         F: Future<Output = Option<bool>>,
     {
-        let mut peers = self.sample_peers(usize::MAX);
+        let mut peers = self.registry.sample_peers(usize::MAX);
         peers.sort_by_cached_key(|peer| self.peers.get_liveness(peer) == Liveness::Dead);
         let checks = peers.into_iter().take(SAMPLED_PEER_COUNT).map(check);
         let answers: Vec<_> = join_all(checks).await.into_iter().flatten().collect();
@@ -240,12 +257,12 @@ impl Node {
             )
         };
         let have_access = self.have_peers_access(has_lease).await;
-        let is_pinged = &self.bucket_lease.is_pinged_without_lease;
+        let is_pinged = &self.process.bucket_lease.is_pinged_without_lease;
         is_pinged.fetch_and(have_access.is_none(), Relaxed);
         // A server that is reached and reaches nothing has lost its outgoing connections.
         have_access.unwrap_or_else(|| is_pinged.load(Relaxed))
             && !self.probe_read(CHECK_INTERVAL).await
-            && !self.bucket_lease.is_live()
+            && !self.process.bucket_lease.is_live()
     }
 
     /// Returns whether the store answers this server's listings but not its GETs, and answers those of most others.
@@ -254,25 +271,32 @@ impl Node {
             let reply = self.peers.call_live(&peer, Request::ProbeRead).await.ok()?;
             Some(matches!(reply, Reply::Done))
         };
-        self.store.has_unanswered_gets()
+        self.process.store.has_unanswered_gets()
             && !self.probe_read(OWNER_PROBE_TIMEOUT).await
             && self.have_peers_access(can_read).await == Some(true)
-            && self.store.has_unanswered_gets()
+            && self.process.store.has_unanswered_gets()
     }
 
-    async fn detect_cut_off(&self) {
+    pub async fn detect_cut_off(self: Arc<Self>) {
         let mut check_count = 0;
         loop {
-            let next_check = self.get_next_tick(CHECK_INTERVAL);
-            let has_lease = self.bucket_lease.is_live();
+            let next_check = self.process.get_next_tick(CHECK_INTERVAL);
+            let has_lease = self.process.bucket_lease.is_live();
             let is_alone = match has_lease {
                 true => self.is_alone_without_gets().await,
                 false => self.is_alone_without_store().await,
             };
             check_count = if is_alone { check_count + 1 } else { 0 };
             let is_cut_off =
-                check_count >= CHECK_COUNT && (has_lease || self.store.is_unreachable());
-            if self.bucket_lease.is_cut_off.send_replace(is_cut_off) != is_cut_off && is_cut_off {
+                check_count >= CHECK_COUNT && (has_lease || self.process.store.is_unreachable());
+            if self
+                .process
+                .bucket_lease
+                .is_cut_off
+                .send_replace(is_cut_off)
+                != is_cut_off
+                && is_cut_off
+            {
                 tracing::error!(
                     "other servers reach the object store and this one does not; giving up its tenants"
                 );
@@ -281,38 +305,20 @@ impl Node {
         }
     }
 
-    /// Keeps one task for each tenant that this server owns or is taking over, and that may need a successor.
-    async fn watch_owners(self: &Arc<Self>) {
-        let mut tasks = BTreeMap::<TenantName, JoinHandle<_>>::new();
-        loop {
-            sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
-            tasks.retain(|_, task| !task.is_finished());
-            for replica in self.list_replicas() {
-                if (self.is_cut_off() && replica.get_owner().is_some()) || replica.is_stalled() {
-                    let entry = tasks.entry(replica.tenant.clone());
-                    entry.or_insert_with(|| self.spawn(self.clone().pass_on(replica)));
-                }
-            }
-        }
-    }
-
-    pub(crate) async fn run_store_watch(self: Arc<Self>) {
-        tokio::join!(biased; self.detect_cut_off(), self.watch_owners());
-    }
-
     /// Returns the tenant's peers, the servers that placement prefers, and one random member, by
     /// which repeated calls reach every server.
     fn list_successor_candidates(&self, replica: &Replica) -> Vec<NodeIdentity> {
         let outsiders =
-            self.choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
+            self.selector
+                .choose_group(&replica.tenant, replica.get_size(), &GroupPeers::default());
         // Until its seal has won, this server is one of the peers.
         let (peers, mut candidates) = (replica.get_peers(), Vec::new());
         for peer in peers.iter().chain(outsiders.iter()) {
-            if *peer != self.identity && !candidates.contains(peer) {
+            if *peer != self.process.identity && !candidates.contains(peer) {
                 candidates.push(peer.clone());
             }
         }
-        let mut members = self.sample_peers(usize::MAX).into_iter();
+        let mut members = self.registry.sample_peers(usize::MAX).into_iter();
         candidates.extend(members.find(|member| !candidates.contains(member)));
         candidates
     }
@@ -323,7 +329,7 @@ impl Node {
     }
 
     /// Returns a server that has the store, from the tenant's group if possible.
-    async fn find_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+    pub(super) async fn find_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
         for peer in self.list_successor_candidates(replica) {
             if self.can_peer_accept_tenants(&peer).await {
                 return Some(peer);
@@ -333,7 +339,7 @@ impl Node {
     }
 
     /// Returns the standby or, if that answers and lacks the store, a server that has it.
-    pub(crate) async fn choose_drain_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
+    pub async fn choose_drain_successor(&self, replica: &Replica) -> Option<NodeIdentity> {
         let standby = replica.get_route().get_standby()?.clone();
         let load = self.peers.probe(&standby, FAILURE_TIMEOUT).await;
         match load.is_some_and(|load| !load.has_store_access) {
@@ -365,7 +371,7 @@ impl Node {
     /// Returns whether this server cannot write to the tenant's prefix, or its seal waits for reads
     /// that only `successor` gets.
     async fn lacks_prefix_access(&self, replica: &Replica, successor: &NodeIdentity) -> bool {
-        let (store, tenant) = (&self.bucket_lease.probe_store, &replica.tenant);
+        let (store, tenant) = (&self.process.bucket_lease.probe_store, &replica.tenant);
         !probe_write(store, tenant, OWNER_PROBE_TIMEOUT).await
             || (replica.driver.get_seal_age().is_some()
                 && !probe_prefix_reads(store, tenant, OWNER_PROBE_TIMEOUT).await
@@ -373,7 +379,10 @@ impl Node {
     }
 
     /// Returns a successor from which the tenant's prefix keeps taking writes, if this server lacks access to it.
-    async fn find_successor_with_prefix(&self, replica: &Replica) -> Option<NodeIdentity> {
+    pub(super) async fn find_successor_with_prefix(
+        &self,
+        replica: &Replica,
+    ) -> Option<NodeIdentity> {
         let (tenant, successor) = (
             &replica.tenant,
             self.find_writable_successor(replica, None).await?,
@@ -403,7 +412,7 @@ impl Node {
     /// Returns whether commits wait for an upload, and this server's writes fail below `layers/` but
     /// not below `log/`. A busy link or an outage would delay both.
     async fn lacks_layer_access(&self, replica: &Replica) -> bool {
-        let (store, tenant) = (&self.bucket_lease.probe_store, &replica.tenant);
+        let (store, tenant) = (&self.process.bucket_lease.probe_store, &replica.tenant);
         (replica.get_owner()).is_some_and(|owner| owner.commits.lock().has_pending_upload)
             && !probe_layer_write(store, tenant, OWNER_PROBE_TIMEOUT).await
             && probe_write(store, tenant, OWNER_PROBE_TIMEOUT).await
@@ -411,7 +420,10 @@ impl Node {
     }
 
     /// Like `find_successor_with_prefix`, if this server lacks access only to the tenant's `layers/`.
-    async fn find_successor_with_layer_access(&self, replica: &Replica) -> Option<NodeIdentity> {
+    pub(super) async fn find_successor_with_layer_access(
+        &self,
+        replica: &Replica,
+    ) -> Option<NodeIdentity> {
         if !self.lacks_layer_access(replica).await {
             return None;
         }
@@ -429,36 +441,5 @@ impl Node {
             return Some(peer);
         }
         None
-    }
-
-    /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
-    async fn pass_on(self: Arc<Self>, replica: Arc<Replica>) {
-        let epoch = replica.log.get_position().epoch;
-        let mut successor = None;
-        if !self.is_cut_off() {
-            let mut is_cut_off = self.bucket_lease.is_cut_off.subscribe();
-            let search = async {
-                match self.find_successor_with_prefix(&replica).await {
-                    None => self.find_successor_with_layer_access(&replica).await,
-                    successor => successor,
-                }
-            };
-            successor = tokio::select! {
-                biased;
-                successor = search => successor,
-                _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => None,
-            };
-        }
-        if successor.is_none() && self.is_cut_off() {
-            successor = self.find_successor(&replica).await;
-        } else if successor.is_none() {
-            sleep(OWNER_PROBE_TIMEOUT).await;
-        }
-        let Some(successor) = successor else {
-            return;
-        };
-        if replica.get_owner().is_some() || replica.is_stalled() {
-            _ = self.request_succession(&replica, epoch, &successor).await;
-        }
     }
 }

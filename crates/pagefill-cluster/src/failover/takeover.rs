@@ -1,25 +1,29 @@
-//! Decides when this server takes a tenant over, and ends an owner's tenure by handover or by a final seal.
+//! Decides when this server takes a tenant over.
 
 mod data_loss;
-mod successor_requests;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
+use derive_new::new;
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
-use pagefill_protocol::{Event, SealMode};
+use pagefill_protocol::SealMode;
 use pagefill_storage::StorageError;
+use pagefill_store::Priority;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ErrorKind, Failover, Mechanism, Node, RequestError,
-    message::{Reply, Route, TenantRequest},
-    peers::{Peers, request_lease::RequestLease},
+    balancing::{Balancer, group_selection::GroupSelector},
+    error::{ErrorKind, RequestError},
+    failover::store_access::StoreAccess,
+    membership::registry::Registry,
+    message::{Reply, route::Route, status::Failover},
+    options::Mechanism,
+    peers::Peers,
     placement::{GroupPeers, Load},
-    replication::{
-        owner::{DURABILITY_TIMEOUT, Owner},
-        replica::Replica,
-    },
+    process::Process,
+    replication::{Replication, group::Takeover, replica::Replica},
+    routing::{Router, routes::RouteTable},
 };
 
 const MAX_RECENT_FAILOVER_COUNT: usize = 100;
@@ -28,7 +32,7 @@ const MAX_RECENT_FAILOVER_COUNT: usize = 100;
 const RETAKE_BACKOFF: Duration = Duration::from_secs(5);
 /// A request waits this long for a member of a replicated epoch to answer.
 const MISSING_TAIL_TIMEOUT: Duration = Duration::from_secs(2);
-pub(crate) const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
+pub(super) const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
 /// While a takeover waits for the store, it checks this often whether the owner has returned.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -38,14 +42,6 @@ pub(crate) enum TakeoverCause {
     Demand { has_request: bool },
     /// Succeed the owner of `epoch`, alive or not.
     Succession { epoch: Epoch },
-}
-
-/// A takeover whose seal is undecided.
-pub(crate) struct Takeover {
-    pub previous_owner: Option<NodeIdentity>,
-    epoch: Epoch,
-    cause: TakeoverCause,
-    started_at: Instant,
 }
 
 impl Replica {
@@ -59,27 +55,47 @@ impl Replica {
     }
 }
 
-impl Node {
+/// Makes this server the owner of tenants.
+#[derive(new)]
+#[new(visibility = "pub(crate)")]
+#[allow(clippy::too_many_arguments, reason = "one for each dependency")]
+pub struct Takeovers {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    routes: Arc<RouteTable>,
+    router: Arc<Router>,
+    replication: Arc<Replication>,
+    selector: Arc<GroupSelector>,
+    balancer: Arc<Balancer>,
+    store_access: Arc<StoreAccess>,
+    /// The number of failovers to this server, and the latest of them.
+    #[new(default)]
+    failovers: Mutex<(u64, VecDeque<Failover>)>,
+}
+
+impl Takeovers {
     /// Returns whether the owner of `route` has failed, and no better successor than this server is working.
     async fn should_succeed(&self, replica: &Replica, route: &Route) -> bool {
-        if route.get_owner() == Some(&self.identity) {
+        if route.get_owner() == Some(&self.process.identity) {
             return true;
         }
         let is_third_server =
-            route.get_owner().is_some() && route.get_standby() != Some(&self.identity);
+            route.get_owner().is_some() && route.get_standby() != Some(&self.process.identity);
         let is_backing_off = replica.follower.lock().awaits_successor(RETAKE_BACKOFF);
         if is_backing_off && is_third_server {
             return false;
         }
         let probe = async |peer: Option<&NodeIdentity>| {
-            let peer = peer.filter(|peer| **peer != self.identity)?;
-            let min_timeout = self.options.takeover_timeout.unwrap_or_default();
-            self.probe_for_outage(
-                peer,
-                self.peers.get_takeover_timeout().max(min_timeout),
-                None,
-            )
-            .await
+            let peer = peer.filter(|peer| **peer != self.process.identity)?;
+            let min_timeout = self.process.options.takeover_timeout.unwrap_or_default();
+            self.peers
+                .probe_for_outage(
+                    peer,
+                    self.peers.get_takeover_timeout().max(min_timeout),
+                    None,
+                )
+                .await
         };
         let (owner, standby) =
             tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));
@@ -111,7 +127,7 @@ impl Node {
         }
     }
 
-    fn begin_takeover(&self, replica: &Replica, route: &Route, cause: TakeoverCause) {
+    fn begin_takeover(self: &Arc<Self>, replica: &Replica, route: &Route, cause: TakeoverCause) {
         let old_peers = route
             .ownership
             .iter()
@@ -120,16 +136,18 @@ impl Node {
         let kept = GroupPeers {
             standby: route
                 .get_owner()
-                .filter(|owner| self.should_keep_as_standby(replica, owner))
+                .filter(|owner| self.balancer.should_keep_as_standby(replica, owner))
                 .cloned(),
             witness: old_peers
-                .filter(|peer| **peer != self.identity)
+                .filter(|peer| **peer != self.process.identity)
                 .last()
                 .cloned(),
         };
-        let mut peers = match self.options.is_disabled(Mechanism::Standby) {
+        let mut peers = match self.process.options.is_disabled(Mechanism::Standby) {
             true => GroupPeers::default(),
-            false => self.choose_group(&replica.tenant, replica.get_size(), &kept),
+            false => self
+                .selector
+                .choose_group(&replica.tenant, replica.get_size(), &kept),
         };
         // With two silent peers the new group could not commit, and would need a revocation too.
         let is_silent = |peer| self.peers.get_silence(peer) >= self.peers.get_takeover_timeout();
@@ -137,7 +155,7 @@ impl Node {
             peers = GroupPeers::default();
         }
         let durability = replica.log.lock_head().state.durability;
-        let ownership = self.create_ownership(peers, durability);
+        let ownership = self.selector.create_ownership(peers, durability);
         // A replicated group commits in a LAN round trip, so its seal travels while the pages do.
         let mode = match cause {
             TakeoverCause::Demand { has_request: true } if !ownership.is_replicated => {
@@ -146,14 +164,25 @@ impl Node {
             _ => SealMode::Immediate,
         };
         let seal = Seal::new(Successor::Owned(ownership.into()));
+        let previous_owner = route
+            .get_owner()
+            .filter(|owner| **owner != self.process.identity);
+        let previous_id = previous_owner.map(|owner| owner.id.clone());
+        let (takeovers, tenant) = (Arc::downgrade(self), replica.tenant.clone());
+        let (epoch, started_at) = (route.position.epoch.next(), Instant::now());
         let takeover = Takeover {
-            previous_owner: route
-                .get_owner()
-                .filter(|owner| **owner != self.identity)
-                .cloned(),
-            epoch: route.position.epoch.next(),
-            cause,
-            started_at: Instant::now(),
+            previous_owner: previous_owner.cloned(),
+            record_win: Box::new(move || {
+                if let Some(takeovers) = takeovers.upgrade() {
+                    takeovers.record_takeover(
+                        &tenant,
+                        epoch,
+                        previous_id,
+                        cause,
+                        started_at.elapsed(),
+                    );
+                }
+            }),
         };
         drop(
             replica
@@ -171,10 +200,9 @@ impl Node {
         route: &Route,
         cause: TakeoverCause,
     ) -> Result<bool, RequestError> {
-        let is_working_group = route
-            .ownership
-            .as_ref()
-            .is_some_and(|ownership| ownership.is_replicated && ownership.owner != self.identity);
+        let is_working_group = route.ownership.as_ref().is_some_and(|ownership| {
+            ownership.is_replicated && ownership.owner != self.process.identity
+        });
         if !is_working_group {
             return Ok(true);
         }
@@ -190,7 +218,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            () = self.wait_until_writable(replica) => {
+            () = self.store_access.wait_until_writable(replica) => {
                 Ok(matches!(cause, TakeoverCause::Succession { .. }) || !replica.driver.is_yielding())
             }
             () = wait_for_owner => Ok(false),
@@ -205,7 +233,7 @@ impl Node {
         cause: TakeoverCause,
     ) -> Result<Route, RequestError> {
         // A standby is kept current by its owner, so it seals at once: the seal also finds the log's end.
-        let mut is_current = replica.is_current_standby(&self.identity);
+        let mut is_current = replica.is_current_standby(&self.process.identity);
         let mut sealed_epoch =
             (replica.driver.get_status().is_sealing).then(|| replica.log.get_position().epoch);
         loop {
@@ -213,7 +241,7 @@ impl Node {
             // This server may have passed its takeover on because it cannot read the log.
             if let Some(epoch) =
                 sealed_epoch.filter(|epoch| *epoch == replica.log.get_position().epoch)
-                && let Some(route) = self.get_route(&replica.tenant)
+                && let Some(route) = self.routes.get_route(&replica.tenant)
                 && route.position.epoch > epoch
             {
                 return Ok(route);
@@ -234,8 +262,9 @@ impl Node {
                     }
                 };
             let is_declining = || {
-                self.is_cut_off()
-                    || (self.is_draining() && route.get_owner() != Some(&self.identity))
+                self.process.is_cut_off()
+                    || (self.process.is_draining()
+                        && route.get_owner() != Some(&self.process.identity))
                     || replica.closing.is_cancelled()
             };
             if !is_due
@@ -250,15 +279,14 @@ impl Node {
         }
     }
 
-    pub(crate) fn record_takeover(&self, tenant: &TenantName, takeover: Takeover) {
-        let Takeover {
-            previous_owner,
-            epoch,
-            cause,
-            started_at,
-        } = takeover;
-        let (previous_owner, duration) =
-            (previous_owner.map(|owner| owner.id), started_at.elapsed());
+    fn record_takeover(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+        previous_owner: Option<String>,
+        cause: TakeoverCause,
+        duration: Duration,
+    ) {
         let takeover_ms = duration.as_secs_f64() * 1000.0;
         tracing::info!(%tenant, %epoch, previous_owner, ?cause, takeover_ms, "now the owner");
         if let (Some(previous_owner), TakeoverCause::Demand { .. }) = (previous_owner, cause) {
@@ -269,113 +297,31 @@ impl Node {
             recent.push_front(Failover {
                 tenant: tenant.clone(),
                 previous_owner,
-                unix_ms: self.store.get_unix_time_ms(),
+                unix_ms: self.process.store.get_unix_time_ms(),
                 takeover_ms,
             });
         }
     }
-}
 
-impl Node {
-    /// Asks `successor` to end `epoch`, which this server owns or is trying to end.
-    pub(crate) async fn request_succession(
-        &self,
-        replica: &Replica,
-        mut epoch: Epoch,
-        successor: &NodeIdentity,
-    ) -> Result<(), RequestError> {
-        loop {
-            let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
-            let route = match self.peers.call_live(successor, request).await? {
-                Reply::Route(route) if route.position.epoch > epoch => route,
-                _ => {
-                    return Err(ErrorKind::Unavailable.with_message(format!(
-                        "server {} declined tenant {}",
-                        successor.id, replica.tenant
-                    )));
-                }
-            };
-            epoch = route.position.epoch;
-            // Otherwise a seal of this server has won, which it may be unable to read.
-            if route.get_owner() != Some(&self.identity) {
-                self.learn_route(&replica.tenant, route);
-                replica.driver.handle_event(Event::EpochBegun(epoch));
-                return Ok(());
-            }
-        }
-    }
-}
-
-impl Owner {
-    /// Passes the tenant to `successor`. Writes wait for one round trip, and none fails.
-    pub async fn hand_over(
-        &self,
-        node: &Arc<Node>,
-        replica: &Arc<Replica>,
-        successor: &NodeIdentity,
-    ) -> Result<(), RequestError> {
-        let _quiescence = self.quiesce(node, replica).await?;
-        match self.stepped_down.is_cancelled() {
-            true => Ok(()),
-            false => {
-                node.request_succession(replica, self.get_epoch(), successor)
-                    .await
-            }
-        }
+    /// Returns the number of failovers to this server, and the latest of them.
+    pub(crate) fn list_failovers(&self) -> (u64, Vec<Failover>) {
+        let (count, recent) = self.failovers.lock().clone();
+        (count, recent.into())
     }
 
-    /// Steps down, and ends the epoch with a seal that names no owner. The caller has quiesced.
-    ///
-    /// With `expected_epoch`, the seal is sent in no other epoch. With the `lease` of a request, it
-    /// is begun only under that lease, and no member confirms a read until it is decided.
-    /// Returns `Reply::Done` if the seal has won, `Reply::Refused` if it was never sent, and
-    /// otherwise `Reply::Interrupted`. No error can follow a seal that may be in the log.
-    pub async fn write_final_seal(
-        &self,
-        replica: &Replica,
-        seal: Seal,
-        expected_epoch: Option<Epoch>,
-        lease: Option<(&Peers, &Arc<RequestLease>)>,
-    ) -> Reply {
-        let suspension = OptionFuture::from(lease.map(|_| self.suspend_peer_reads()));
-        let Ok(_writer_guard) = suspension.await.transpose() else {
-            return Reply::Refused;
-        };
-        let _forwarded_write = match lease {
-            Some((peers, lease)) => match self.register_write(peers, lease, false).await {
-                None => return Reply::Refused,
-                registration => registration,
-            },
-            None => None,
-        };
-        let lease = lease.map(|(_, lease)| &**lease);
-        let seal = async {
-            // The machine writes one seal at a time, and the owner may be changing its group.
-            while !self.stepped_down.is_cancelled() {
-                let (epoch, nonce) = (self.get_epoch(), fastrand::u64(..));
-                if expected_epoch.is_some_and(|expected| expected != epoch)
-                    || lease.is_some_and(|lease| !lease.is_valid())
-                {
-                    break;
-                }
-                let seal = Seal {
-                    nonce,
-                    ..seal.clone()
-                };
-                match replica
-                    .driver
-                    .begin_seal(epoch, seal, SealMode::Final, None, lease)
-                    .await
-                {
-                    Ok(true) => return Reply::Done,
-                    _ if self.stepped_down.is_cancelled() => return Reply::Interrupted,
-                    _ => sleep(Duration::from_millis(10)).await,
-                }
-            }
-            Reply::Refused
-        };
-        timeout(DURABILITY_TIMEOUT, seal)
-            .await
-            .unwrap_or(Reply::Interrupted)
+    pub(crate) async fn answer_succession_request(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        epoch: Epoch,
+    ) -> Result<Reply, RequestError> {
+        if !self.process.is_ready() {
+            return Ok(Reply::Refused);
+        }
+        let replica = self
+            .replication
+            .open_replica(tenant, Priority::Urgent)
+            .await?;
+        let cause = TakeoverCause::Succession { epoch };
+        Ok(Reply::Route(self.acquire_ownership(&replica, cause).await?))
     }
 }

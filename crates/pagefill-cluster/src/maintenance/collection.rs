@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display, future::ready, sync::Arc, time::Duration};
 
+use derive_new::new;
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
 use pagefill_storage::{
@@ -11,9 +12,12 @@ use pagefill_storage::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Node, RequestError,
+    error::RequestError,
+    membership::{registry::Registry, settings::Settings},
     placement::rank_members,
+    process::Process,
     replication::{owner::Owner, replica::Replica},
+    routing::{Router, routes::RouteTable},
 };
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -35,25 +39,18 @@ impl Owner {
     pub async fn collect_garbage(&self) -> Result<usize, StorageError> {
         self.compactor.find_garbage().await?.delete().await
     }
-
-    pub async fn run_collection(&self, node: &Node, replica: &Replica) {
-        let mut collected_revision = 0;
-        loop {
-            node.wait_for_collection(MAX_COLLECTION_INTERVAL).await;
-            let revision = replica.log.lock_head().manifest.revision;
-            let settings = node.settings.borrow().clone();
-            if revision > collected_revision || self.compactor.has_expired_references(&settings) {
-                match self.collect_garbage().await {
-                    // The collection's own change of the manifest is one revision.
-                    Ok(_) => collected_revision = revision + 1,
-                    Err(error) => report_failure(&replica.tenant, &error),
-                }
-            }
-        }
-    }
 }
 
-impl Node {
+#[derive(new)]
+pub(crate) struct Collector {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    settings: Arc<Settings>,
+    routes: Arc<RouteTable>,
+    router: Arc<Router>,
+}
+
+impl Collector {
     /// Waits for about a quarter of the retention, or about `max_interval` if that is less.
     async fn wait_for_collection(&self, max_interval: Duration) {
         let mut settings = self.settings.subscribe();
@@ -73,7 +70,7 @@ impl Node {
     /// Deletes what a deleted tenant no longer retains, and logs a failure. Returns whether the
     /// name only waits for forks.
     async fn sweep_tenant(&self, tenant: &TenantName) -> bool {
-        match sweep_deleted_tenant(&TenantBucket::new(&self.store, tenant)).await {
+        match sweep_deleted_tenant(&TenantBucket::new(&self.process.store, tenant)).await {
             Ok(is_waiting) => return is_waiting,
             // The name was created again, or another sweep has taken over.
             Err(StorageError::Superseded(_)) => {}
@@ -83,8 +80,8 @@ impl Node {
     }
 
     /// Writes the tombstone of a deleted tenant once the store takes it, and sweeps the tenant.
-    pub(crate) async fn complete_deletion(self: Arc<Self>, tenant: TenantName) {
-        let bucket = TenantBucket::new(&self.store, &tenant);
+    pub async fn complete_deletion(self: Arc<Self>, tenant: TenantName) {
+        let bucket = TenantBucket::new(&self.process.store, &tenant);
         let retry = async {
             while finish_deletion(&bucket).await.is_err() {
                 sleep(TOMBSTONE_RETRY_DELAY).await;
@@ -103,19 +100,22 @@ impl Node {
         let mut tenants = tenants
             .inspect_err(|error| tracing::warn!(%error, "cannot list the tenants to sweep"))
             .unwrap_or_default();
-        let members = self.get_members();
-        tenants.retain(|tenant| rank_members(&members, tenant)[0] == &self.identity);
+        let members = self.registry.get_members();
+        tenants.retain(|tenant| rank_members(&members, tenant)[0] == &self.process.identity);
         tenants
     }
 
     /// Collects for the tenants that no server has opened, such as the source of many forks.
-    pub(crate) async fn run_closed_tenant_collection(self: Arc<Self>) {
+    pub async fn run_closed_tenant_collection(self: Arc<Self>) {
         loop {
             // Every server lists every tenant, so a short retention does not shorten this interval.
             sleep(MAX_COLLECTION_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
-            for tenant in self.select_own_tenants(list_registered_tenants(&self.store).await) {
-                let owner = (self.get_route(&tenant)).and_then(|route| route.get_owner().cloned());
-                if owner.is_none_or(|owner| !self.get_members().contains(&owner))
+            for tenant in
+                self.select_own_tenants(list_registered_tenants(&self.process.store).await)
+            {
+                let owner =
+                    (self.routes.get_route(&tenant)).and_then(|route| route.get_owner().cloned());
+                if owner.is_none_or(|owner| !self.registry.get_members().contains(&owner))
                     && let Err(error) = self.collect_without_owner(&tenant).await
                 {
                     report_failure(&tenant, &error);
@@ -126,46 +126,62 @@ impl Node {
 
     /// Also requests an owner if the last one has died with commits that it had not compacted.
     async fn collect_without_owner(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        let bucket = TenantBucket::new(&self.store, tenant);
+        let bucket = TenantBucket::new(&self.process.store, tenant);
         collect_closed_tenant(&bucket).await?;
-        let has_retention = self.settings.borrow().retention_ms.is_some();
+        let has_retention = self.settings.get_current().retention_ms.is_some();
         if has_retention && bucket.has_abandoned_commits(ABANDONED_TAIL_AGE).await? {
-            self.request_owner(tenant, None, false).await?;
+            self.router.request_owner(tenant, None, false).await?;
         }
         Ok(())
     }
 
     /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.
-    pub(crate) async fn run_sweeps(self: Arc<Self>) {
+    pub async fn run_sweeps(self: Arc<Self>) {
         // A fork can keep its source for ever, so those sweeps pause for as long as they have waited.
         // The values are the start of the wait and the time of the next sweep.
         let mut waits = BTreeMap::<TenantName, (Instant, Instant)>::new();
         loop {
             self.wait_for_collection(MAX_SWEEP_INTERVAL).await;
-            let members = self.get_members();
+            let members = self.registry.get_members();
             // A first key segment is a valid name, so servers share them as they share tenants.
             let is_own = |segment: &str| {
                 (segment.parse())
-                    .is_ok_and(|name| rank_members(&members, &name)[0] == &self.identity)
+                    .is_ok_and(|name| rank_members(&members, &name)[0] == &self.process.identity)
             };
-            if let Err(error) = repair_listings(&self.store, is_own).await {
+            if let Err(error) = repair_listings(&self.process.store, is_own).await {
                 tracing::warn!(%error, "cannot repair the listings of tenants");
             }
-            let tenants = self.select_own_tenants(list_deleted_tenants(&self.store).await);
+            let tenants = self.select_own_tenants(list_deleted_tenants(&self.process.store).await);
             let sweeps = tenants.into_iter().map(|tenant| {
-                let (node, wait, now) = (&self, waits.get(&tenant).copied(), Instant::now());
+                let (collector, wait, now) = (&self, waits.get(&tenant).copied(), Instant::now());
                 async move {
                     if let Some(wait) = wait.filter(|(_, due_at)| now < *due_at) {
                         return Some((tenant, wait));
                     }
                     let started_at = wait.map_or(now, |(started_at, _)| started_at);
                     let due_at = now + (now - started_at).min(MAX_SWEEP_BACKOFF);
-                    let is_waiting = node.sweep_tenant(&tenant).await;
+                    let is_waiting = collector.sweep_tenant(&tenant).await;
                     is_waiting.then_some((tenant, (started_at, due_at)))
                 }
             });
             let results = stream::iter(sweeps).buffer_unordered(SWEEP_CONCURRENCY);
             waits = results.filter_map(ready).collect().await;
+        }
+    }
+
+    pub async fn run_collection(&self, owner: &Owner, replica: &Replica) {
+        let mut collected_revision = 0;
+        loop {
+            self.wait_for_collection(MAX_COLLECTION_INTERVAL).await;
+            let revision = replica.log.lock_head().manifest.revision;
+            let settings = self.settings.get_current();
+            if revision > collected_revision || owner.compactor.has_expired_references(&settings) {
+                match owner.collect_garbage().await {
+                    // The collection's own change of the manifest is one revision.
+                    Ok(_) => collected_revision = revision + 1,
+                    Err(error) => report_failure(&replica.tenant, &error),
+                }
+            }
         }
     }
 }

@@ -1,4 +1,5 @@
 //! Background work on a tenant's file and its backup.
 
 pub(crate) mod collection;
-pub(crate) mod owner_tasks;
+pub(crate) mod compaction;
+pub(crate) mod fill;

@@ -10,9 +10,9 @@ use pagefill_format::{NodeIdentity, compute_checksum};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::Instant;
 
-use crate::{VersionRange, message::wire::encode_message};
+use crate::{message::wire::encode_message, version::VersionRange};
 
-pub(crate) const RECORD_PREFIX: &str = pagefill_storage::MEMBER_RECORD_PREFIX;
+pub(super) const RECORD_PREFIX: &str = pagefill_storage::MEMBER_RECORD_PREFIX;
 /// A server that has deleted its record still routes requests while it shuts down.
 const STANDING_TIMEOUT: Duration = Duration::from_secs(3600);
 

@@ -28,12 +28,15 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// An incomplete listing is repeated, as the corruption may have happened in transit.
 const MAX_LISTING_COUNT: usize = 4;
 const KEY_READ_CONCURRENCY: usize = 64;
+/// A rack holds more peers in a larger cluster. The spread is 6 s for 600 servers.
+const SPREAD_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// An error if a corrupt key hides a record of a listing.
 type Completeness = Result<(), StoreError>;
 type ListingOutcome = Result<Completeness, StoreError>;
 
 pub(crate) struct Registry {
+    identity: NodeIdentity,
     pub store: Store,
     pub cluster_name: String,
     pub members: watch::Sender<Arc<[NodeIdentity]>>,
@@ -49,7 +52,8 @@ impl Registry {
         Self {
             store,
             members: watch::Sender::new([identity.clone()].into()),
-            membership: Membership::new(identity, cluster_name.clone()).into(),
+            membership: Membership::new(identity.clone(), cluster_name.clone()).into(),
+            identity,
             cluster_name,
             last_listing: Default::default(),
             verifications: Mutex::default(),
@@ -238,6 +242,29 @@ impl Registry {
         if membership.set_excluded(member, is_excluded) {
             self.publish_members(&membership);
         }
+    }
+
+    pub fn get_members(&self) -> Arc<[NodeIdentity]> {
+        self.members.borrow().clone()
+    }
+
+    /// Returns whether another process of the server of `peer` is a member. Either may be the later one.
+    pub fn has_other_process(&self, peer: &NodeIdentity) -> bool {
+        (self.get_members().iter()).any(|member| member.id == peer.id && member != peer)
+    }
+
+    /// Returns up to `count` other members, in random order.
+    pub fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
+        let mut peers = self.get_members().to_vec();
+        peers.retain(|member| *member != self.identity);
+        fastrand::shuffle(&mut peers);
+        peers.truncate(count);
+        peers
+    }
+
+    /// Returns a random delay that spreads the work after a rack's loss.
+    pub fn draw_spread_delay(&self) -> Duration {
+        (SPREAD_PER_MEMBER * self.get_members().len() as u32).mul_f64(fastrand::f64())
     }
 }
 

@@ -2,21 +2,30 @@
 
 use std::{sync::Arc, time::Duration};
 
+use derive_new::new;
 use pagefill_format::ClusterSettings;
 use pagefill_storage::{
     StorageError, end_copy, raise_retention, read_cluster_settings, set_retention,
 };
 use pagefill_store::Priority;
-use tokio::time::sleep_until;
+use tokio::{sync::watch, time::sleep_until};
 
-use crate::{Node, RequestError};
+use crate::{error::RequestError, process::Process};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
-impl Node {
+#[derive(new)]
+#[new(visibility = "pub(crate)")]
+pub struct Settings {
+    process: Arc<Process>,
+    #[new(default)]
+    current: watch::Sender<ClusterSettings>,
+}
+
+impl Settings {
     /// Replaces this server's copy with `settings`, unless the copy is newer.
-    pub(crate) fn adopt_settings(&self, settings: &ClusterSettings) {
-        self.settings.send_if_modified(|current| {
+    fn adopt_settings(&self, settings: &ClusterSettings) {
+        self.current.send_if_modified(|current| {
             let is_newer = settings.revision > current.revision;
             if is_newer {
                 current.clone_from(settings);
@@ -26,10 +35,15 @@ impl Node {
     }
 
     pub(crate) async fn join_settings(&self) -> Result<(), StorageError> {
-        end_copy(&self.store).await?;
-        let settings = raise_retention(&self.store, self.options.retention).await?;
+        end_copy(&self.process.store).await?;
+        let settings = raise_retention(&self.process.store, self.process.options.retention).await?;
         let retention = Duration::from_millis(settings.retention_ms.unwrap_or_default());
-        if self.options.retention.is_some_and(|own| own < retention) {
+        if self
+            .process
+            .options
+            .retention
+            .is_some_and(|own| own < retention)
+        {
             tracing::warn!(
                 retention = %humantime::format_duration(retention),
                 "the cluster's retention is longer than --retention and stays in effect; `pagefill settings --retention` shortens it"
@@ -41,22 +55,30 @@ impl Node {
 
     /// Reads the settings from the bucket.
     pub async fn read_settings(&self) -> Result<ClusterSettings, RequestError> {
-        let settings = read_cluster_settings(&self.store, Priority::Commit).await?;
+        let settings = read_cluster_settings(&self.process.store, Priority::Commit).await?;
         self.adopt_settings(&settings);
         Ok(settings)
     }
 
     pub async fn set_retention(&self, retention: Duration) -> Result<(), RequestError> {
-        self.adopt_settings(&set_retention(&self.store, retention).await?);
+        self.adopt_settings(&set_retention(&self.process.store, retention).await?);
         Ok(())
     }
 
     pub(crate) async fn run_settings_refresh(self: Arc<Self>) {
         loop {
-            sleep_until(self.get_next_tick(REFRESH_INTERVAL)).await;
+            sleep_until(self.process.get_next_tick(REFRESH_INTERVAL)).await;
             if let Err(error) = self.read_settings().await {
                 tracing::warn!(%error, "cannot read the cluster's settings");
             }
         }
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<ClusterSettings> {
+        self.current.subscribe()
+    }
+
+    pub(crate) fn get_current(&self) -> ClusterSettings {
+        self.current.borrow().clone()
     }
 }

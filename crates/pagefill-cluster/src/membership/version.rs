@@ -1,68 +1,25 @@
-//! Rolling upgrades. A version covers the peer messages and the stored formats of a release.
+//! Rolling upgrades.
 //!
 //! Two peers exchange messages in the highest version that both support. Objects are written in the
 //! cluster's *write version*, which rises once every registered server supports a higher one.
 
-use std::{fmt, sync::atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
+use derive_new::new;
 use pagefill_store::{Priority, Store, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, Node, RequestError, StartError, membership::records::Listing};
+use crate::{
+    error::{ErrorKind, RequestError, StartError},
+    membership::{records::Listing, registry::Registry},
+    process::Process,
+    version::{VersionError, VersionRange},
+};
 
 const KEY: &str = "cluster/version";
-
-/// The versions that a build can read, write and exchange. The default is that of this build.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionRange {
-    pub min: u32,
-    pub max: u32,
-}
-
-impl Default for VersionRange {
-    fn default() -> Self {
-        Self { min: 2, max: 3 }
-    }
-}
-
-impl VersionRange {
-    /// The release that had no negotiation.
-    pub(crate) const UNNEGOTIATED: Self = Self { min: 1, max: 1 };
-
-    pub fn contains(self, version: u32) -> bool {
-        (self.min..=self.max).contains(&version)
-    }
-
-    /// Returns the highest version in both ranges.
-    pub(crate) fn negotiate(self, other: Self) -> Option<u32> {
-        Some(self.max.min(other.max)).filter(|version| *version >= self.min.max(other.min))
-    }
-}
-
-impl fmt::Display for VersionRange {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} to {}", self.min, self.max)
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum VersionError {
-    #[error(
-        "this release is too old for the cluster: the write version is {write_version}, and it supports versions {supported}; upgrade this server"
-    )]
-    TooOld {
-        write_version: u32,
-        supported: VersionRange,
-    },
-    #[error(
-        "this release is too new for the cluster: the write version is {write_version}, and it supports versions {supported}; first upgrade every server to a release that supports both {write_version} and {}",
-        supported.min
-    )]
-    TooNew {
-        write_version: u32,
-        supported: VersionRange,
-    },
-}
 
 /// The object at `KEY`, in JSON so that every release can read it.
 ///
@@ -138,14 +95,24 @@ pub struct VersionStatus {
     pub nodes: std::collections::BTreeMap<String, VersionRange>,
 }
 
-impl Node {
+/// This server's copy of the cluster's write version.
+#[derive(new)]
+#[new(visibility = "pub(crate)")]
+pub struct WriteVersion {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    #[new(default)]
+    current: AtomicU32,
+}
+
+impl WriteVersion {
     /// Returns the version in which to write. It may lag the bucket's by a few seconds, which is safe.
     pub fn get_write_version(&self) -> u32 {
-        self.write_version.load(Relaxed)
+        self.current.load(Relaxed)
     }
 
     pub async fn get_version_status(&self) -> Result<VersionStatus, RequestError> {
-        let listing = self.peers.registry.read_records().await;
+        let listing = self.registry.read_records().await;
         let records = listing.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
         Ok(VersionStatus {
             write_version: self.get_write_version(),
@@ -156,16 +123,16 @@ impl Node {
     }
 
     fn adopt_write_version(&self, write_version: u32) {
-        if self.write_version.fetch_max(write_version, Relaxed) < write_version {
+        if self.current.fetch_max(write_version, Relaxed) < write_version {
             tracing::info!(write_version, "adopted the cluster's write version");
         }
     }
 
     /// Fails unless this server supports the write version. Its record is already in the bucket.
     pub(crate) async fn join_write_version(&self) -> Result<(), StartError> {
-        let supported = self.options.versions;
+        let supported = self.process.options.versions;
         loop {
-            let (current, tag) = read_record(&self.store).await?.unzip();
+            let (current, tag) = read_record(&self.process.store).await?.unzip();
             let initial = VersionRecord {
                 revision: 0,
                 write_version: supported.min,
@@ -173,7 +140,7 @@ impl Node {
             };
             let record = current.unwrap_or(initial).admit(supported)?;
             if current == Some(record)
-                || (replace_record(&self.store, record, tag.as_ref()).await?).is_some()
+                || (replace_record(&self.process.store, record, tag.as_ref()).await?).is_some()
             {
                 self.adopt_write_version(record.write_version);
                 return Ok(());
@@ -187,10 +154,10 @@ impl Node {
         if target <= self.get_write_version() {
             return Ok(());
         }
-        let Some((current, tag)) = read_record(&self.store).await? else {
+        let Some((current, tag)) = read_record(&self.process.store).await? else {
             return self.join_write_version().await;
         };
-        current.admit(self.options.versions)?;
+        current.admit(self.process.options.versions)?;
         self.adopt_write_version(current.write_version);
         if current.write_version >= target {
             return Ok(());
@@ -200,14 +167,14 @@ impl Node {
             (current, Some(tag))
         } else {
             let proposal = current.create_next(current.write_version, Some(target));
-            let tag = replace_record(&self.store, proposal, Some(&tag)).await?;
+            let tag = replace_record(&self.process.store, proposal, Some(&tag)).await?;
             (proposal, tag)
         };
         if let Some(tag) = tag
-            && find_common_version(&self.peers.registry.read_records().await?) >= target
+            && find_common_version(&self.registry.read_records().await?) >= target
         {
             let raised = proposal.create_next(target, None);
-            if (replace_record(&self.store, raised, Some(&tag)).await?).is_some() {
+            if (replace_record(&self.process.store, raised, Some(&tag)).await?).is_some() {
                 self.adopt_write_version(target);
             }
         }

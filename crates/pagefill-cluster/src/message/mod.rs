@@ -1,68 +1,34 @@
 //! Messages between servers.
 
+pub(crate) mod baton;
+pub(crate) mod grant;
+pub(crate) mod route;
 pub(crate) mod status;
 pub(crate) mod wire;
+pub(crate) mod workload;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagefill_format::{
-    Durability, Epoch, LayerId, LogState, NodeIdentity, Ownership, PageNumber, Position, RequestId,
-    TenantName, Txid,
+    Commit, Durability, Epoch, LayerId, NodeIdentity, PageNumber, Position, RequestId, TenantName,
+    Txid,
 };
-use pagefill_protocol::{MemberId, Tail};
+use pagefill_protocol::{Entry, MemberId, Tail};
 use pagefill_volume::PageBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failover, Grant, RequestError, TenantStatus,
-    execution::baton::Baton,
-    placement::Load,
-    replication::{
-        commit_notice::CommitNotice,
-        group::{GroupReply, GroupRequest, Payload},
+    error::RequestError,
+    message::{
+        baton::Baton,
+        grant::Grant,
+        route::Route,
+        status::{Failover, Restoration, TenantStatus},
+        workload::PipelineRequests,
     },
-    workload::PipelineRequests,
+    placement::Load,
 };
-
-/// Who owned a tenant at a durable position of its log. It is a hint, and may be out of date.
-///
-/// A successor that executes writes before its seal has won has the last slot of the epoch that it ends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Route {
-    pub position: Position,
-    /// A durable transaction.
-    pub txid: Txid,
-    pub ownership: Option<Ownership>,
-}
-
-impl From<&LogState> for Route {
-    fn from(state: &LogState) -> Self {
-        Self {
-            position: state.position,
-            txid: state.txid,
-            ownership: state.ownership.clone(),
-        }
-    }
-}
-
-impl Route {
-    pub fn get_owner(&self) -> Option<&NodeIdentity> {
-        self.ownership.as_ref().map(|ownership| &ownership.owner)
-    }
-
-    pub fn get_standby(&self) -> Option<&NodeIdentity> {
-        self.ownership.as_ref()?.standby.as_ref()
-    }
-
-    /// Returns whether this route is newer than `other` and sends requests elsewhere.
-    pub fn supersedes(&self, other: Option<&Self>) -> bool {
-        other.is_none_or(|other| {
-            self.position > other.position
-                && (self.position.epoch > other.position.epoch || self.ownership != other.ownership)
-        })
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -260,7 +226,7 @@ pub(crate) enum Reply {
     Donation(Tail<Payload>),
     Standby(StandbyReport),
     PageCount(u64),
-    Restored(crate::Restoration),
+    Restored(Restoration),
     Tenants(Vec<TenantStatus>),
     Node {
         load: Load,
@@ -270,4 +236,21 @@ pub(crate) enum Reply {
     Routes(Vec<(TenantName, Route)>),
     Blocks(Bytes),
     Pages(PageBatch),
+}
+
+pub(crate) type Payload = Arc<Commit>;
+
+pub(crate) type LogEntry = Entry<Payload>;
+
+pub(crate) type GroupRequest = pagefill_protocol::Request<Payload>;
+
+pub(crate) type GroupReply = pagefill_protocol::Reply<Payload>;
+
+/// Of two notices, the greater one applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CommitNotice {
+    pub epoch: Epoch,
+    pub sequence: u64,
+    /// A peer may confirm reads once this txid has been announced to it. `None` forbids that.
+    pub min_txid: Option<Txid>,
 }

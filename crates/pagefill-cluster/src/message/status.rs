@@ -193,3 +193,13 @@ pub struct NodeStatus {
     pub failover_count: u64,
     pub recent_failovers: Vec<Failover>,
 }
+
+/// The result of a restore in place. Restoring `previous_txid` undoes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// The new transaction, which has the restored state.
+    pub txid: Txid,
+    pub previous_txid: Txid,
+    /// The transaction whose state was restored. `None` if that has expired already.
+    pub restored_txid: Option<Txid>,
+}

@@ -6,7 +6,7 @@ use std::{collections::HashMap, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::placement::Load;
+use crate::placement::{Liveness, Load};
 
 /// The silence after which a peer is `Dead`.
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -18,15 +18,6 @@ const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(12);
 const MAX_SLOW_PEER_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_JITTER: Duration = Duration::from_millis(250);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Liveness {
-    /// No ping of the peer is overdue.
-    Alive,
-    Suspect,
-    /// The last ping failed, or has been unanswered for 400 ms. A later reply revives the peer.
-    Dead,
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PeerHealth {

@@ -4,16 +4,16 @@
 //! the whole network, may be slow. Hosts stall independently, so if another host of the peer's rack
 //! falls silent with it, the rack is lost, and there is no need to wait out the network's jitter.
 
-use std::{future::pending, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagefill_format::NodeIdentity;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Liveness, Node,
-    peers::{PING_TIMEOUT, failure_detector::FAILURE_TIMEOUT},
-    placement::Load,
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT},
+    placement::{Liveness, Load},
+    transport::PING_TIMEOUT,
 };
 
 const RACK_FAILURE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -33,7 +33,7 @@ struct Sample<'a> {
     controls: Vec<&'a NodeIdentity>,
 }
 
-impl Node {
+impl Peers {
     fn sample_hosts<'a>(
         &self,
         peer: &NodeIdentity,
@@ -42,13 +42,13 @@ impl Node {
     ) -> Sample<'a> {
         // Each server starts at its own index, so that the fleet does not ping the same few.
         let (before, after) =
-            members.split_at(members.partition_point(|member| *member < self.identity));
+            members.split_at(members.partition_point(|member| *member < self.process.identity));
         let others = (after.iter().chain(before)).filter(|member| {
-            ![get_host(peer), get_host(&self.identity)].contains(&get_host(member))
+            ![get_host(peer), get_host(&self.process.identity)].contains(&get_host(member))
         });
         // A server that has been down for long says nothing about this moment.
-        let is_recent = |member| match self.peers.get_silence(member) {
-            Duration::MAX => self.peers.get_failure_duration(member) < FAILURE_TIMEOUT,
+        let is_recent = |member| match self.get_silence(member) {
+            Duration::MAX => self.get_failure_duration(member) < FAILURE_TIMEOUT,
             silence => silence < FAILURE_TIMEOUT,
         };
         let mut sample = Sample::default();
@@ -59,7 +59,7 @@ impl Node {
                 }
             } else if sample.controls.len() < SAMPLED_HOST_COUNT
                 && (sample.controls.iter()).all(|control| control.rack != member.rack)
-                && self.peers.get_liveness(member) != Liveness::Dead
+                && self.get_liveness(member) != Liveness::Dead
                 && Some(member) != silent_owner
             {
                 sample.controls.push(member);
@@ -70,13 +70,13 @@ impl Node {
 
     /// Returns whether the ping of any of `servers` has the expected outcome within `threshold`.
     async fn has_ping_outcome(
-        &self,
+        self: &Arc<Self>,
         servers: &[&NodeIdentity],
         threshold: Duration,
         is_answer_expected: bool,
     ) -> bool {
         let pings: FuturesUnordered<_> = (servers.iter())
-            .map(|server| self.peers.probe(server, threshold))
+            .map(|server| self.probe(server, threshold))
             .collect();
         pings
             .any(async |load| load.is_some() == is_answer_expected)
@@ -86,16 +86,16 @@ impl Node {
     /// Returns once `peer` has been silent for `threshold`, or for 30 ms together with its rack,
     /// and for twice as long as another rack took to answer. It never returns if `peer` answers sooner.
     async fn wait_for_confirmed_silence(
-        &self,
+        self: &Arc<Self>,
         peer: &NodeIdentity,
         threshold: Duration,
         silent_owner: Option<&NodeIdentity>,
     ) {
-        let members = self.get_members();
+        let members = self.registry.get_members();
         let sample = self.sample_hosts(peer, &members, silent_owner);
         let wait_for_control = async {
             let started_at = Instant::now();
-            let limit = FAILURE_TIMEOUT + self.peers.get_jitter_margin();
+            let limit = FAILURE_TIMEOUT + self.get_jitter_margin();
             if self.has_ping_outcome(&sample.controls, limit, true).await {
                 sleep(started_at.elapsed()).await;
             }
@@ -103,7 +103,7 @@ impl Node {
         let has_rack_failed = async {
             let (load, is_neighbour_silent) = tokio::join!(
                 biased;
-                self.peers.probe(peer, RACK_FAILURE_TIMEOUT),
+                self.probe(peer, RACK_FAILURE_TIMEOUT),
                 self.has_ping_outcome(&sample.neighbours, RACK_FAILURE_TIMEOUT, false),
             );
             load.is_none() && is_neighbour_silent && !sample.controls.is_empty()
@@ -111,8 +111,8 @@ impl Node {
         let wait_for_silence = async {
             tokio::select! {
                 biased;
-                None = self.peers.probe(peer, threshold) => {}
-                true = has_rack_failed => self.store.yield_background(),
+                None = self.probe(peer, threshold) => {}
+                true = has_rack_failed => self.process.store.yield_background(),
                 else => pending().await,
             }
         };
@@ -121,29 +121,29 @@ impl Node {
 
     /// Pings `peer`. Returns its load, or `None` once the ping fails or its silence shows an outage.
     /// The caller has already passed over `silent_owner`, so its ping is not awaited as a control.
-    pub(crate) async fn probe_for_outage(
-        &self,
+    pub async fn probe_for_outage(
+        self: &Arc<Self>,
         peer: &NodeIdentity,
         threshold: Duration,
         silent_owner: Option<&NodeIdentity>,
     ) -> Option<Load> {
         tokio::select! {
             biased;
-            load = self.peers.probe(peer, PING_TIMEOUT) => load,
+            load = self.probe(peer, PING_TIMEOUT) => load,
             () = self.wait_for_confirmed_silence(peer, threshold, silent_owner) => None,
         }
     }
 
     /// Returns once `peer` has an outage. Other servers are pinged only while it is suspected.
-    pub(crate) async fn wait_for_outage(
-        &self,
+    pub async fn wait_for_outage(
+        self: &Arc<Self>,
         peer: &NodeIdentity,
         threshold: Duration,
         silent_owner: Option<&NodeIdentity>,
     ) {
         loop {
-            self.peers.wait_for_suspicion(peer).await;
-            if self.peers.get_liveness(peer) == Liveness::Dead
+            self.wait_for_suspicion(peer).await;
+            if self.get_liveness(peer) == Liveness::Dead
                 || self
                     .probe_for_outage(peer, threshold, silent_owner)
                     .await

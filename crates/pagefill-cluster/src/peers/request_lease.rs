@@ -9,7 +9,7 @@
 //! the sender computes a lower bound of its present value.
 
 mod challenge;
-mod confirmation;
+pub(crate) mod confirmation;
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
@@ -25,24 +25,23 @@ use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use pagefill_format::{NodeIdentity, RequestId};
 use pagefill_storage::LeaseStart;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-pub(crate) use self::confirmation::ForwardedWrites;
-use self::{
-    challenge::Challenges,
-    confirmation::{ReturnPath, RouterProbe},
-};
 use crate::{
-    CallError, ErrorKind, Lane, RequestError,
+    error::{ErrorKind, RequestError},
     message::{
         Reply, Request,
-        wire::{Message, Response},
+        wire::{LeaseTerm, Message, Response, ReturnPath},
     },
-    peers::{FAILURE_TIMEOUT, PING_TIMEOUT, Peers},
+    peers::{
+        Peers,
+        failure_detector::FAILURE_TIMEOUT,
+        request_lease::{challenge::Challenges, confirmation::RouterProbe},
+    },
+    transport::{CallError, Lane, PING_TIMEOUT},
 };
 
 const LEASE_DURATION: Duration = Duration::from_secs(2);
@@ -65,16 +64,6 @@ pub(crate) struct LeaseOffer {
     return_path: ReturnPath,
 }
 
-/// A `LeaseOffer` as it is sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LeaseTerm {
-    request_id: RequestId,
-    /// On the receiver's `LeaseClock`.
-    deadline: Duration,
-    /// Absent in a call of a server to itself.
-    return_path: Option<ReturnPath>,
-}
-
 /// Who sent a message, and when it arrived relative to others. Their tasks can run in any order.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
@@ -94,7 +83,7 @@ impl Arrival {
 struct LeaseClock(Mutex<(LeaseStart, Duration)>);
 
 impl LeaseClock {
-    fn read_time(&self) -> Duration {
+    pub(super) fn read_time(&self) -> Duration {
         let (last_reading, time) = &mut *self.0.lock();
         *time += std::mem::replace(last_reading, LeaseStart::now()).get_age();
         *time
@@ -251,7 +240,7 @@ struct LeaseState {
     /// The number of this lease's entries in `ForwardedWrites`.
     run_count: usize,
     /// A read has relied on the lease's end, so nothing renews it until `run_count` is 0, or
-    /// `Owner::wait_for_abandoned_writer` finds that the router has outlived that read's start.
+    /// `ForwardedWrites::wait_for_abandoned_writer` finds that the router has outlived that read's start.
     is_revoked: bool,
 }
 
@@ -386,7 +375,7 @@ impl LeaseGrantor {
         *self.last_expiry.lock() = now + duration;
         let received_probe = self.received.as_ref().and_then(|lease| lease.get_probe());
         LeaseOffer {
-            return_path: ReturnPath::new(&self.peers.identity, received_probe.as_deref()),
+            return_path: ReturnPath::new(&self.peers.process.identity, received_probe.as_deref()),
             request_id: self.request_id,
             expires_at: now + duration,
         }

@@ -14,9 +14,9 @@ use pagefill_volume::{Change, Volume};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    ErrorKind, Node, RequestError,
-    execution::backpressure::MAX_BUCKET_LAG_BYTES,
-    replication::{owner::Owner, replica::Replica, shipping::PageSet},
+    error::{ErrorKind, RequestError},
+    process::Process,
+    replication::{Replication, owner::Owner, replica::Replica, shipping::PageSet},
 };
 
 /// While an entry is not durable, the next follows no sooner than this. That bounds a busy tenant's request rate.
@@ -31,6 +31,8 @@ const MAX_OUTAGE_RESIDENT_BYTES: u64 = MAX_UNSTORED_BYTES;
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// So few pages compress faster than a switch of threads.
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
+/// A replicated commit is acknowledged only while a reachable bucket lacks at most this much.
+pub(crate) const MAX_BUCKET_LAG_BYTES: u64 = 4 << 20;
 
 /// Writes are refused once an entry has not become durable for this long.
 pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -157,7 +159,7 @@ impl CommitQueue {
         total_bytes > self.stored_bytes + MAX_UNSTORED_BYTES
     }
 
-    fn is_stalled(&self, durable_txid: Txid) -> bool {
+    pub fn is_stalled(&self, durable_txid: Txid) -> bool {
         let (oldest, newest) = (self.unstored.front(), self.unstored.back());
         let is_record_due = self.is_uploading
             || (self.uploaded_at).is_some_and(|time| time.elapsed() <= STALL_THRESHOLD);
@@ -176,8 +178,8 @@ pub(crate) fn get_upload_allowance(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / 10e6)
 }
 
-fn has_store_failed(node: &Node, replica: &Replica) -> bool {
-    !node.bucket_lease.is_live() || replica.has_store_error()
+fn has_store_failed(process: &Process, replica: &Replica) -> bool {
+    !process.bucket_lease.is_live() || replica.has_store_error()
 }
 
 /// The pages of a large entry, over the volume as a layout hint.
@@ -247,7 +249,7 @@ impl Owner {
     /// Also returns whether the layer is resident.
     async fn encode_layer(
         &self,
-        node: &Node,
+        process: &Process,
         replica: &Replica,
         batch: &Batch,
         page_set: Option<PageSet>,
@@ -302,13 +304,13 @@ impl Owner {
         };
         let track_upload = async {
             loop {
-                let is_uploading = !has_store_failed(node, replica);
+                let is_uploading = !has_store_failed(process, replica);
                 self.commits.lock().is_uploading = is_uploading;
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
         };
         let wait_for_outage = async {
-            while !(self.commits.lock().is_replicated && has_store_failed(node, replica)) {
+            while !(self.commits.lock().is_replicated && has_store_failed(process, replica)) {
                 sleep(OUTAGE_CHECK_INTERVAL).await;
             }
             self.commits.lock().is_in_outage = true;
@@ -358,7 +360,7 @@ impl Owner {
     /// Forms an entry from each batch that is submitted.
     pub async fn run_commits(
         self: Arc<Self>,
-        node: Arc<Node>,
+        replication: Arc<Replication>,
         replica: Arc<Replica>,
         mut txid: Txid,
     ) {
@@ -372,7 +374,7 @@ impl Owner {
             let txids = changes.iter().map(|change| change.txid);
             if !txids.eq((1..).map(|offset| txid + offset).take(changes.len())) {
                 tracing::error!(tenant = %replica.tenant, %txid, "a committed change was never submitted; closing the tenant");
-                return node.spawn_closure(replica);
+                return replication.spawn_closure(replica);
             }
             txid += changes.len() as u64;
             let byte_count = batch.last_request_bytes.end.saturating_sub(total_bytes);
@@ -385,7 +387,7 @@ impl Owner {
                 let page_count = page_set.as_ref().map_or(0, |set| set.pages.len() as u64);
                 let is_large =
                     replica.volume.page_size.to_byte_count(page_count) > MAX_RESIDENT_BYTES;
-                let is_uploading = is_large && !has_store_failed(&node, &replica);
+                let is_uploading = is_large && !has_store_failed(&replication.process, &replica);
                 let mut queue = self.commits.lock();
                 queue.is_uploading = is_uploading;
                 queue.unstored.push_back(UnstoredEntry {
@@ -396,7 +398,7 @@ impl Owner {
                 });
             }
             let (layer, is_resident) = self
-                .encode_layer(&node, &replica, &batch, page_set)
+                .encode_layer(&replication.process, &replica, &batch, page_set)
                 .await
                 .unzip();
             let entry = Entry {
@@ -404,7 +406,7 @@ impl Owner {
                 byte_count,
                 is_resident: is_resident != Some(false),
                 payload: Arc::new(Commit {
-                    timestamp_ms: node.store.get_unix_time_ms(),
+                    timestamp_ms: replication.process.store.get_unix_time_ms(),
                     durable_slot_count: 0,
                     entry_count: 1,
                     layer,

@@ -7,16 +7,16 @@
 use std::{future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use pagefill_format::{Epoch, NodeIdentity, Txid};
-use serde::{Deserialize, Serialize};
+use pagefill_format::{NodeIdentity, Txid};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
 
 use crate::{
-    ErrorKind, Node, RequestError,
-    message::TenantRequest,
+    error::{ErrorKind, RequestError},
+    message::{CommitNotice, TenantRequest},
+    peers::Peers,
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
         replica::Replica,
@@ -26,15 +26,6 @@ use crate::{
 /// Writes that follow each other within this share their notices.
 const IDLE_DELAY: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// Of two notices, the greater one applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct CommitNotice {
-    pub epoch: Epoch,
-    sequence: u64,
-    /// A peer may confirm reads once this txid has been announced to it. `None` forbids that.
-    pub min_txid: Option<Txid>,
-}
 
 #[derive(Default)]
 pub(crate) struct NoticeState {
@@ -55,16 +46,19 @@ impl Drop for WriterGuard<'_> {
     }
 }
 
-impl Node {
-    /// Returns once `peer` has `notice`, or its version is known to have no notices.
-    async fn deliver_notice(&self, replica: &Replica, peer: &NodeIdentity, notice: CommitNotice) {
-        while self.peers.may_support_leases(peer) {
-            let request = TenantRequest::NoteCommit(notice).address(&replica.tenant);
-            if self.peers.call_live(peer, request).await.is_ok() {
-                return;
-            }
-            sleep(RETRY_DELAY).await;
+/// Returns once `peer` has `notice`, or its version is known to have no notices.
+async fn deliver_notice(
+    peers: &Arc<Peers>,
+    replica: &Replica,
+    peer: &NodeIdentity,
+    notice: CommitNotice,
+) {
+    while peers.may_support_leases(peer) {
+        let request = TenantRequest::NoteCommit(notice).address(&replica.tenant);
+        if peers.call_live(peer, request).await.is_ok() {
+            return;
         }
+        sleep(RETRY_DELAY).await;
     }
 }
 
@@ -104,7 +98,7 @@ impl Owner {
     }
 
     /// Lets the peers confirm reads until a writer arrives or the epoch ends. Returns once they confirm none.
-    async fn allow_peer_reads(&self, node: &Node, replica: &Replica, sequence: u64) {
+    async fn allow_peer_reads(&self, peers: &Arc<Peers>, replica: &Replica, sequence: u64) {
         let (epoch, group) = {
             let state = &replica.log.lock_head().state;
             (state.position.epoch, state.ownership.clone())
@@ -117,9 +111,9 @@ impl Owner {
                 sequence,
                 min_txid,
             };
-            let peers = group.iter().flat_map(|group| group.iter_members().skip(1));
+            let members = group.iter().flat_map(|group| group.iter_members().skip(1));
             FuturesUnordered::from_iter(
-                peers.map(|peer| node.deliver_notice(replica, peer, notice)),
+                members.map(|peer| deliver_notice(peers, replica, peer, notice)),
             )
         };
         let wait_for_next_epoch = || self.wait_for_value(&self.stored, |stored| stored.0 > epoch);
@@ -150,13 +144,13 @@ impl Owner {
         }
     }
 
-    pub async fn run_commit_notices(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+    pub async fn run_commit_notices(self: Arc<Self>, peers: Arc<Peers>, replica: Arc<Replica>) {
         // An earlier owner's peers may confirm reads until they are fenced.
         let fence = self.wait_for_value(&self.is_settled, |is_settled| *is_settled);
         if fence.await.is_ok() {
             for sequence in (0..).step_by(2) {
                 self.admit_writers().await;
-                self.allow_peer_reads(&node, &replica, sequence).await;
+                self.allow_peer_reads(&peers, &replica, sequence).await;
             }
         }
     }

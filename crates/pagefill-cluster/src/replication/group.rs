@@ -11,27 +11,19 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{Commit, Epoch, NodeIdentity, Seal, Slot, TenantName, Txid};
-use pagefill_protocol::{Entry, Event, Machine, MemberId, SealMode, Status};
+use pagefill_format::{Epoch, NodeIdentity, Seal, Slot, TenantName, Txid};
+use pagefill_protocol::{Event, Machine, MemberId, SealMode, Status};
 use pagefill_storage::{Log, LogHead, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Node,
-    failover::takeover::Takeover,
-    message::Route,
+    message::{CommitNotice, GroupReply, GroupRequest, LogEntry, Payload, route::Route},
     peers::request_lease::RequestLease,
-    replication::{commit_notice::CommitNotice, owner::Owner, replica::Replica},
-    shared_wait::SharedWaits,
+    replication::{Replication, owner::Owner, replica::Replica},
 };
 
 const YIELD_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(crate) type Payload = Arc<Commit>;
-pub(crate) type LogEntry = Entry<Payload>;
-pub(crate) type GroupRequest = pagefill_protocol::Request<Payload>;
-pub(crate) type GroupReply = pagefill_protocol::Reply<Payload>;
 
 #[derive(Clone)]
 pub(crate) enum ConfirmationError {
@@ -41,6 +33,13 @@ pub(crate) enum ConfirmationError {
 
 /// On success, the generation of the volume for which the confirmation holds.
 type Confirmation = Result<u64, ConfirmationError>;
+
+/// A seal that makes this server the owner.
+pub(crate) struct Takeover {
+    pub previous_owner: Option<NodeIdentity>,
+    /// Called under the driver's lock, if the seal wins.
+    pub record_win: Box<dyn FnOnce() + Send>,
+}
 
 /// The seal that the machine is writing.
 struct PendingSeal {
@@ -126,19 +125,17 @@ impl State {
 /// It lives as long as the process, since a promise must never be forgotten.
 pub(crate) struct GroupDriver {
     pub tenant: TenantName,
-    node: Weak<Node>,
+    replication: Weak<Replication>,
     state: Mutex<State>,
-    /// The waits of `Node::wait_until_writable`.
-    pub write_checks: SharedWaits<()>,
 }
 
-impl Node {
-    pub(crate) fn get_driver(self: &Arc<Self>, tenant: &TenantName) -> Arc<GroupDriver> {
+impl Replication {
+    pub fn get_driver(self: &Arc<Self>, tenant: &TenantName) -> Arc<GroupDriver> {
         let create_driver = || GroupDriver {
             tenant: tenant.clone(),
-            node: Arc::downgrade(self),
+            replication: Arc::downgrade(self),
             state: Mutex::new(State {
-                machine: Machine::new(MemberId(self.identity.incarnation)),
+                machine: Machine::new(MemberId(self.process.identity.incarnation)),
                 replica: Weak::new(),
                 members: Vec::new(),
                 seals: Vec::new(),
@@ -153,7 +150,6 @@ impl Node {
                 announced_commit: Default::default(),
                 timer: None,
             }),
-            write_checks: SharedWaits::default(),
         };
         let mut drivers = self.drivers.lock();
         drivers
@@ -164,14 +160,24 @@ impl Node {
 
     /// Records the part of this server in the group of `route`, so that it watches the owner even
     /// if that fails before its first `Append`.
-    pub(crate) fn record_replicated_role(self: &Arc<Self>, tenant: &TenantName, route: &Route) {
+    pub fn record_replicated_role(self: &Arc<Self>, tenant: &TenantName, route: &Route) {
         if let Some(group) = (route.ownership.as_ref()).filter(|group| group.is_replicated)
-            && (group.iter_members().skip(1)).any(|peer| *peer == self.identity)
+            && (group.iter_members().skip(1)).any(|peer| *peer == self.process.identity)
         {
             let (driver, owner) = (self.get_driver(tenant), MemberId(group.owner.incarnation));
             let known = &mut driver.state.lock().replicated_owner;
             *known = (*known).max(Some((route.position.epoch, owner)));
         }
+    }
+
+    pub fn list_replicated_roles(&self) -> Vec<(TenantName, ReplicatedRole)> {
+        let drivers = Vec::from_iter(self.drivers.lock().values().cloned());
+        let mut roles: Vec<_> = (drivers.iter())
+            .filter_map(|driver| Some((driver.tenant.clone(), driver.get_replicated_role()?)))
+            .collect();
+        // The simulation needs an order that does not depend on the hash seed.
+        roles.sort_by(|left, right| left.0.cmp(&right.0));
+        roles
     }
 }
 
@@ -200,7 +206,8 @@ impl GroupDriver {
     pub fn record_peer_progress(&self, log: &Log) {
         let status = self.get_status();
         log.record_stored_entries(status.epoch, status.stored_count);
-        let route = (self.node.upgrade()).and_then(|node| node.get_route(&self.tenant));
+        let route = (self.replication.upgrade())
+            .and_then(|replication| replication.routes.get_route(&self.tenant));
         if let Some(route) = route.filter(|route| route.position.slot != Slot::MAX) {
             log.record_proof(route.position);
         }

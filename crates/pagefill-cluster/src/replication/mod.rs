@@ -2,9 +2,67 @@
 
 pub(crate) mod commit;
 pub(crate) mod commit_notice;
+pub(crate) mod follower_state;
 pub(crate) mod group;
 pub(crate) mod leases;
+pub(crate) mod opening;
 pub(crate) mod owner;
+pub(crate) mod probes;
+pub(crate) mod redirects;
 pub(crate) mod replica;
+pub(crate) mod replica_table;
 pub(crate) mod shipping;
+pub(crate) mod standby_feed;
 pub(crate) mod wal;
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    sync::{Arc, Weak},
+};
+
+use derive_new::new;
+use pagefill_format::TenantName;
+use pagefill_volume::BackgroundLimits;
+use parking_lot::Mutex;
+
+use crate::{
+    keys::ring::KeyRing,
+    membership::registry::Registry,
+    peers::Peers,
+    process::Process,
+    replication::{
+        group::GroupDriver, owner::Owner, replica::Replica, replica_table::ReplicaTable,
+        wal::WriteAheadLog,
+    },
+    routing::{Router, routes::RouteTable},
+};
+
+/// Starts the background work of higher layers for a tenant.
+pub(crate) trait TenantTasks: Send + Sync {
+    fn spawn_replica_tasks(&self, replica: &Arc<Replica>);
+
+    /// Called once the seal of `owner` has won.
+    fn spawn_owner_tasks(&self, replica: &Arc<Replica>, owner: &Arc<Owner>);
+}
+
+/// Opens replicas, and runs each tenant's replica group.
+#[derive(new)]
+#[allow(clippy::too_many_arguments, reason = "one for each dependency")]
+pub(crate) struct Replication {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    routes: Arc<RouteTable>,
+    router: Arc<Router>,
+    tasks: Weak<dyn TenantTasks>,
+    key_ring: Option<Arc<KeyRing>>,
+    pub background_limits: Arc<BackgroundLimits>,
+    /// Held here, since whatever uses a tenant's files holds this.
+    _data_directory_lock: File,
+    #[new(default)]
+    pub wal: WriteAheadLog,
+    #[new(default)]
+    drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
+}

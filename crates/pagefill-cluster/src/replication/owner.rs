@@ -2,41 +2,31 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join;
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Txid};
 use pagefill_protocol::Event;
-use pagefill_sqlite::{WriteAccess, WriteGuard};
+use pagefill_sqlite::WriteAccess;
 use pagefill_storage::{Compactor, LogHead};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, RwLock, RwLockWriteGuard, watch},
+    sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ErrorKind, Node, RequestError,
-    execution::{idempotency::RequestTable, job::WriterQueue, streams::Streams},
-    maintenance::owner_tasks::{DeferredMerge, FillState},
-    peers::request_lease::{ForwardedWrites, RequestLease},
-    replication::{commit::CommitQueue, commit_notice::NoticeState, replica::Replica},
-    standby::updates::Replication,
+    error::{ErrorKind, RequestError},
+    extensions::Extensions,
+    replication::{
+        Replication, commit::CommitQueue, commit_notice::NoticeState, replica::Replica,
+        standby_feed::StandbyFeed,
+    },
 };
 
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
-/// Before a handover, open transactions get this long to end while others may begin, and then
-/// this long while none may.
-const TRANSACTION_TIMEOUTS: [Duration; 2] =
-    [Duration::from_millis(4500), Duration::from_millis(500)];
-/// Bounds the further wait for recent transactions: 8 s for the write lock, and 5 s after that.
-const RECENT_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(13);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The owner has stepped down, so what was waited for may or may not happen.
 pub(crate) struct SteppedDown;
-
-/// While it exists, no transaction begins.
-pub(crate) type Quiescence<'a> = (RwLockWriteGuard<'a, ()>, WriteGuard);
 
 pub(crate) struct Owner {
     /// A successor may execute writes before the seal that begins this epoch has won.
@@ -47,10 +37,6 @@ pub(crate) struct Owner {
     /// The server that owned the tenant before, and may come back with a fuller file.
     pub predecessor: Option<NodeIdentity>,
     pub write_access: WriteAccess,
-    pub writers: WriterQueue,
-    pub forwarded_writes: ForwardedWrites,
-    /// The lease of the running request that has begun to commit.
-    pub committing_lease: watch::Sender<Option<Arc<RequestLease>>>,
     pub stepped_down: CancellationToken,
     pub durable_txid: watch::Sender<Txid>,
     /// The epoch and txid of the log head.
@@ -60,26 +46,17 @@ pub(crate) struct Owner {
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
     pub notices: watch::Sender<NoticeState>,
-    pub requests: RequestTable,
-    pub replication: Replication,
+    pub standby_feed: StandbyFeed,
     pub group_check_due: Notify,
-    pub streams: Streams,
-    /// A request that may open a stream waits for this lock to be free.
-    pub stream_gate: RwLock<()>,
-    pub stream_opened: Notify,
     pub compactor: Arc<Compactor>,
     /// Wakes an idle compactor. Other tenants' commits can make this one's tail too large.
     pub compaction_due: Notify,
-    pub deferred_merge: Mutex<Option<DeferredMerge>>,
-    pub fill: Mutex<FillState>,
-    pub is_fill_paused: watch::Sender<bool>,
-    /// Set once the page indexes and interior pages are local.
-    pub has_working_set: watch::Sender<bool>,
+    pub extensions: Extensions,
 }
 
-impl Node {
+impl Replication {
     /// Called by the driver, under its lock.
-    pub(crate) fn activate_owner(
+    pub(super) fn activate_owner(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         first_epoch: Epoch,
@@ -93,11 +70,8 @@ impl Node {
             first_epoch,
             first_ownership,
             started_at: Instant::now(),
-            predecessor: predecessor.filter(|owner| owner.id != self.identity.id),
+            predecessor: predecessor.filter(|owner| owner.id != self.process.identity.id),
             write_access: WriteAccess::new(&replica.volume),
-            writers: Default::default(),
-            forwarded_writes: Default::default(),
-            committing_lease: Default::default(),
             stepped_down: replica.closing.child_token(),
             durable_txid: watch::Sender::new(durable_txid),
             stored: watch::Sender::new(stored),
@@ -105,23 +79,16 @@ impl Node {
             is_settled: Default::default(),
             commit_due: Default::default(),
             notices: Default::default(),
-            requests: Default::default(),
-            replication: Default::default(),
+            standby_feed: Default::default(),
             group_check_due: Default::default(),
-            streams: Default::default(),
-            stream_gate: Default::default(),
-            stream_opened: Default::default(),
             compactor: Compactor::new(
                 replica.log.clone(),
                 first_epoch,
-                self.get_scratch_directory(),
+                self.process.get_scratch_directory(),
                 replica.volume.clone(),
             ),
             compaction_due: Default::default(),
-            deferred_merge: Default::default(),
-            fill: Default::default(),
-            is_fill_paused: Default::default(),
-            has_working_set: Default::default(),
+            extensions: Default::default(),
         });
         replica.set_owner(owner.clone());
         owner.spawn(
@@ -132,9 +99,9 @@ impl Node {
         owner.spawn(
             owner
                 .clone()
-                .run_commit_notices(self.clone(), replica.clone()),
+                .run_commit_notices(self.peers.clone(), replica.clone()),
         );
-        let (node, replica) = (self.clone(), replica.clone());
+        let (tasks, replica) = (self.tasks.clone(), replica.clone());
         owner.clone().spawn(async move {
             // Until its seal has won, an owner must not change the manifest or tell others of its epoch.
             _ = owner
@@ -142,13 +109,9 @@ impl Node {
                 .subscribe()
                 .wait_for(|(epoch, _)| *epoch >= first_epoch)
                 .await;
-            owner.spawn(
-                owner
-                    .clone()
-                    .run_group_changes(node.clone(), replica.clone()),
-            );
-            owner.spawn(owner.clone().run_replication(node.clone(), replica.clone()));
-            owner.run_maintenance(node, replica).await
+            if let Some(tasks) = tasks.upgrade() {
+                tasks.spawn_owner_tasks(&replica, &owner);
+            }
         });
     }
 }
@@ -169,10 +132,10 @@ impl Owner {
         self.commits.lock().observe_log_state(&head.state);
         if self.stored.send_replace((epoch, txid)).0 < epoch && epoch >= self.first_epoch {
             self.compactor.set_epoch(epoch);
-            self.replication.update_due.notify_one();
+            self.standby_feed.update_due.notify_one();
             self.group_check_due.notify_one();
         }
-        self.replication.observe_manifest(head.manifest.revision);
+        self.standby_feed.observe_manifest(head.manifest.revision);
     }
 
     pub async fn wait_for_value<T>(
@@ -250,67 +213,5 @@ impl Owner {
         self.confirm_ownership(replica).await?;
         let txid = self.commits.lock().last_txid;
         self.wait_until_stored(replica, txid).await
-    }
-
-    async fn wait_for_transactions(&self, limit: Duration, is_pending: fn(&Streams) -> bool) {
-        let deadline = Instant::now() + limit;
-        while is_pending(&self.streams) && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// A replicated group commits without the store, so it keeps its write lock free until the store works.
-    async fn wait_for_store(
-        &self,
-        node: &Arc<Node>,
-        replica: &Arc<Replica>,
-    ) -> Result<(), RequestError> {
-        if !(replica.get_route().ownership).is_some_and(|ownership| ownership.is_replicated) {
-            return Ok(());
-        }
-        let txid = self.commits.lock().last_txid;
-        let wait = join(
-            node.wait_until_writable(replica),
-            self.wait_until_stored(replica, txid),
-        );
-        match timeout(
-            DURABILITY_TIMEOUT,
-            self.stepped_down.run_until_cancelled(wait),
-        )
-        .await
-        {
-            Ok(_) => Ok(()),
-            Err(_) => Err(ErrorKind::Unavailable.with_message(format!(
-                "the object store has not taken the writes of tenant {} in {DURABILITY_TIMEOUT:?}",
-                replica.tenant
-            ))),
-        }
-    }
-
-    /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
-    /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires once it is 5 s old.
-    pub async fn quiesce(
-        &self,
-        node: &Arc<Node>,
-        replica: &Arc<Replica>,
-    ) -> Result<Quiescence<'_>, RequestError> {
-        self.wait_for_store(node, replica).await?;
-        self.wait_for_transactions(TRANSACTION_TIMEOUTS[0], Streams::has_open_transaction)
-            .await;
-        let stream_guard = self.stream_gate.write().await;
-        self.wait_for_transactions(TRANSACTION_TIMEOUTS[1], Streams::has_open_transaction)
-            .await;
-        let _expiry = self.streams.expire_writers();
-        self.wait_for_transactions(RECENT_TRANSACTION_TIMEOUT, Streams::has_recent_transaction)
-            .await;
-        let write_guard = self.write_access.lock().await?;
-        let txid = self.commits.lock().last_txid;
-        match timeout(DURABILITY_TIMEOUT, self.wait_until_stored(replica, txid)).await {
-            Ok(_) => Ok((stream_guard, write_guard)),
-            Err(_) => Err(ErrorKind::Unavailable.with_message(format!(
-                "the object store has not taken txid {txid} of tenant {} in {DURABILITY_TIMEOUT:?}",
-                replica.tenant
-            ))),
-        }
     }
 }

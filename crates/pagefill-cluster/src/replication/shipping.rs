@@ -15,7 +15,7 @@ use pagefill_storage::{Layer, StorageError, run_blocking};
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep};
 
-use crate::replication::{group::LogEntry, replica::Replica};
+use crate::{message::LogEntry, replication::replica::Replica};
 
 /// A tenant that writes less than about 10 times a second rarely has this many records in flight.
 const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
@@ -133,7 +133,7 @@ impl Replica {
             tracing::debug!(target: "pagefill_cluster::shipping", tenant = %self.tenant, %position, byte_count, put_us, "a record is in the bucket");
             metrics::counter!("pagefill_log_bytes_total").increment(byte_count as u64);
             if let Some(owner) = self.get_owner() {
-                owner.replication.queue_record(position, bytes);
+                owner.standby_feed.queue_record(position, bytes);
             }
         }
     }

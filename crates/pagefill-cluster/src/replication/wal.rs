@@ -5,7 +5,7 @@
 //! or older than its mark in the bucket donates nothing.
 
 mod file;
-mod mark;
+pub(crate) mod mark;
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -26,15 +26,17 @@ use tokio::{
     time::sleep,
 };
 
-pub(crate) use self::mark::MarkWriter;
-use self::{
-    file::{LogFiles, Run},
-    mark::{LogPosition, Mark},
-};
 use crate::{
-    ErrorKind, Node,
-    message::Reply,
-    replication::group::{GroupDriver, LogEntry, Payload},
+    error::ErrorKind,
+    message::{LogEntry, Payload, Reply},
+    replication::{
+        Replication,
+        group::GroupDriver,
+        wal::{
+            file::{LogFiles, Run},
+            mark::{LogPosition, Mark, MarkWriter},
+        },
+    },
 };
 
 /// The least time between two marks, and so about the least age at which an old disk is detected.
@@ -242,9 +244,9 @@ impl WriteAheadLog {
     }
 }
 
-impl Node {
+impl Replication {
     /// Answers `TenantRequest::Donate`. `Reply::Refused` says that the log is lost, which an unreadable one need not be.
-    pub(crate) fn answer_donation_request(
+    pub fn answer_donation_request(
         &self,
         tenant: &TenantName,
         epoch: Epoch,
@@ -255,7 +257,7 @@ impl Node {
             None if self.wal.is_unread.load(Relaxed) => {
                 Reply::Failed(ErrorKind::Unavailable.with_message(format!(
                     "server {} could not read its write-ahead log",
-                    self.identity.id
+                    self.process.identity.id
                 )))
             }
             None => Reply::Refused,
@@ -265,12 +267,12 @@ impl Node {
     /// Reads what earlier processes logged, and starts this one's part of the log.
     ///
     /// The mark names the log's files, so a server that is started on the wrong bucket leaves them alone.
-    pub(crate) async fn open_write_ahead_log(
+    pub async fn open_write_ahead_log(
         self: &Arc<Self>,
         mut mark_writer: MarkWriter,
     ) -> Result<(), StorageError> {
         let old_mark = mark_writer.old_mark.clone();
-        let (node, log_id) = (
+        let (replication, log_id) = (
             self.clone(),
             old_mark
                 .as_ref()
@@ -280,18 +282,18 @@ impl Node {
         self.wal.has_earlier_process.store(!is_new_log, Relaxed);
         let (files, missing_logs, result) = run_blocking(move || {
             let (directory, byte_count) = (
-                node.options.get_wal_directory(),
-                node.options.wal_size.as_u64(),
+                replication.process.options.get_wal_directory(),
+                replication.process.options.wal_size.as_u64(),
             );
-            let incarnation = node.identity.incarnation;
-            let (mut files, missing_logs) = node.wal.recover_entries(
+            let incarnation = replication.process.identity.incarnation;
+            let (mut files, missing_logs) = replication.wal.recover_entries(
                 &directory,
                 byte_count,
                 log_id,
                 old_mark.as_ref(),
                 incarnation,
             );
-            let (incarnations, runs) = node.wal.state.lock().copy_snapshot();
+            let (incarnations, runs) = replication.wal.state.lock().copy_snapshot();
             let result = files.write_batch(incarnations, runs);
             (files, missing_logs, result)
         })
@@ -299,7 +301,7 @@ impl Node {
         let mark = Mark {
             log_id,
             position: LogPosition {
-                incarnation: self.identity.incarnation,
+                incarnation: self.process.identity.incarnation,
                 sequence: files.sequence,
             },
             missing_logs,
@@ -311,10 +313,11 @@ impl Node {
             mark_writer.write_mark(&mark).await?;
         }
         let (marks, unwritten_marks) = watch::channel(mark);
-        self.spawn(self.clone().run_log_writer(files, marks));
-        self.spawn(Self::run_marks(mark_writer, unwritten_marks));
-        self.spawn(self.clone().ship_recovered_entries(self.wal.list_epochs()));
-        self.spawn(self.clone().run_witness_watch());
+        self.process
+            .spawn(self.clone().run_log_writer(files, marks));
+        self.process
+            .spawn(Self::run_marks(mark_writer, unwritten_marks));
+
         Ok(())
     }
 

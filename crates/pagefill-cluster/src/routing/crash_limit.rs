@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
-    CallError, ErrorKind, RequestError, message::wire::Message, peers::Peers,
-    workload::PipelineRequests,
+    error::{ErrorKind, RequestError},
+    message::{wire::Message, workload::PipelineRequests},
+    peers::Peers,
+    transport::CallError,
 };
 
 /// One more than the loss of an owner and its standby needs. No router can tell that loss from two

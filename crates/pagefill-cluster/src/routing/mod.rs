@@ -1,5 +1,26 @@
 //! Takes a request to a server that can answer it.
 
+pub(crate) mod attempts;
+pub(crate) mod candidates;
 pub(crate) mod crash_limit;
+pub(crate) mod rounds;
 pub(crate) mod router;
 pub(crate) mod routes;
+pub(crate) mod sweeps;
+
+use std::sync::Arc;
+
+use derive_new::new;
+
+use crate::{
+    membership::registry::Registry, peers::Peers, process::Process, routing::routes::RouteTable,
+};
+
+/// Calls the servers of a tenant for a client, an operator or another subsystem.
+#[derive(new)]
+pub(crate) struct Router {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    routes: Arc<RouteTable>,
+}

@@ -13,11 +13,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Node, RequestError,
+    error::RequestError,
     failover::takeover::TakeoverCause,
     message::{Reply, StandbyReport, TenantRequest, Update},
-    replication::replica::Replica,
-    standby::updates::HEARTBEAT_INTERVAL,
+    replication::{
+        follower_state::RETURN_PERIOD, replica::Replica, standby_feed::HEARTBEAT_INTERVAL,
+    },
+    standby::Follower,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,73 +31,10 @@ const IDLE_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica with no role is closed after this long without a request.
 const IDLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
-/// A former owner keeps its whole file this long, in case the tenant is passed back.
-const RETURN_PERIOD: Duration = Duration::from_secs(90);
 /// Larger updates are decompressed on a blocking thread, as 4 MiB would hold a worker for 10 ms.
 const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
 
-pub(crate) struct FollowerState {
-    /// Whether the replica has ever been at the end of the log.
-    pub has_caught_up: bool,
-    /// Set by a request that this replica answered without an owner.
-    pub is_owner_needed: bool,
-    pub last_use: Instant,
-    stepped_down_at: Option<Instant>,
-    /// The owner's last update, without its records, and when it came.
-    update: Option<(Update, Instant)>,
-    is_ready: bool,
-}
-
-impl FollowerState {
-    pub fn new() -> Self {
-        Self {
-            has_caught_up: false,
-            is_owner_needed: false,
-            last_use: Instant::now(),
-            stepped_down_at: None,
-            update: None,
-            is_ready: false,
-        }
-    }
-
-    /// `has_owned` is false for a candidate whose seal has lost.
-    pub fn record_step_down(&mut self, has_owned: bool) {
-        *self = Self {
-            stepped_down_at: has_owned.then(Instant::now).or(self.stepped_down_at),
-            ..Self::new()
-        };
-    }
-
-    /// Returns whether this server stepped down within `age`, and has had no update from an owner since.
-    pub fn awaits_successor(&self, age: Duration) -> bool {
-        self.has_stepped_down_within(age) && self.update.is_none()
-    }
-
-    fn has_stepped_down_within(&self, age: Duration) -> bool {
-        self.stepped_down_at
-            .is_some_and(|time| time.elapsed() < age)
-    }
-
-    fn may_regain_ownership(&self) -> bool {
-        self.has_stepped_down_within(RETURN_PERIOD)
-    }
-
-    pub fn is_move_planned(&self) -> bool {
-        self.test_update(|update| update.is_move_planned)
-    }
-
-    fn test_update(&self, test: impl FnOnce(&Update) -> bool) -> bool {
-        self.update.as_ref().is_some_and(|(update, _)| test(update))
-    }
-}
-
 impl Replica {
-    /// Returns whether the log names `identity` as the standby, as far as this replica has read it.
-    pub fn is_current_standby(&self, identity: &NodeIdentity) -> bool {
-        let has_caught_up = self.follower.lock().has_caught_up;
-        has_caught_up && self.get_route().get_standby() == Some(identity)
-    }
-
     /// Reads what the owner's updates could not supply: missed records and new manifests.
     async fn follow_bucket(self: &Arc<Self>, last_probe: &mut Instant) -> Result<(), RequestError> {
         if !self.follower.lock().has_caught_up {
@@ -124,72 +63,32 @@ impl Replica {
         }
         Ok(())
     }
-
-    /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
-    async fn run_standby_upkeep(self: Arc<Self>, node: Arc<Node>) {
-        loop {
-            let (is_move_planned, may_trim) = {
-                let follower = self.follower.lock();
-                let may_trim = follower.test_update(|update| update.is_owner_complete)
-                    || !follower.may_regain_ownership();
-                (follower.is_move_planned(), may_trim)
-            };
-            let upkeep = async {
-                self.maintain_working_set(&node).await?;
-                self.follower.lock().is_ready = true;
-                let is_move_cancelled = async {
-                    while self.follower.lock().is_move_planned() {
-                        sleep(CHECK_INTERVAL).await;
-                    }
-                };
-                match (is_move_planned, may_trim) {
-                    (true, _) => {
-                        tokio::select! {
-                            biased;
-                            result = self.volume.fill() => result,
-                            () = is_move_cancelled => Ok(()),
-                        }
-                    }
-                    // This task outlives a takeover until the follower's next check.
-                    (false, true) if self.get_owner().is_none() => {
-                        self.volume.trim_to_standby_budget().await
-                    }
-                    (false, _) => Ok(()),
-                }
-            };
-            match upkeep.await {
-                Ok(()) => {
-                    _ = timeout(RETURN_PERIOD, self.upkeep_due.notified()).await;
-                    // Meanwhile more updates arrive, and a checkpoint moves the volume onto them.
-                    sleep(UPKEEP_INTERVAL).await;
-                }
-                Err(error) => {
-                    tracing::warn!(tenant = %self.tenant, %error, "standby upkeep failed");
-                    sleep(CHECK_INTERVAL).await;
-                }
-            }
-        }
-    }
 }
 
-impl Node {
-    pub(crate) async fn apply_update(
+impl Follower {
+    pub async fn apply_update(
         self: &Arc<Self>,
         tenant: &TenantName,
         mut update: Update,
     ) -> Result<Reply, RequestError> {
-        if !self.is_ready() {
+        if !self.process.is_ready() {
             return Ok(Reply::Refused);
         }
-        self.learn_route(tenant, update.route.clone());
+        self.routes.learn_route(tenant, update.route.clone());
         // An idle owner that missed its succession would otherwise never act as the standby.
-        let (driver, epoch) = (self.get_driver(tenant), update.route.position.epoch);
+        let (driver, epoch) = (
+            self.replication.get_driver(tenant),
+            update.route.position.epoch,
+        );
         driver.handle_event(Event::EpochBegun(epoch));
         let status = driver.get_status();
         if status.epoch > epoch || status.has_promised {
             return Ok(Reply::Refused);
         }
-        let replica = self.open_replica(tenant, Priority::Commit).await?;
+        let replica = self
+            .replication
+            .open_replica(tenant, Priority::Commit)
+            .await?;
         let is_completeness_known = replica
             .follower
             .lock()
@@ -276,7 +175,7 @@ impl Node {
             .map(|(_, time)| *time);
         let is_known_alive = !is_owner_needed
             && self.peers.get_silence(owner).is_zero()
-            && !self.has_other_process(owner)
+            && !self.registry.has_other_process(owner)
             && last_update_at
                 .is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL + CHECK_INTERVAL);
         let has_failed = !is_known_alive
@@ -289,12 +188,12 @@ impl Node {
     }
 
     /// Follows the log, stands by or takes over as the log's ownership calls for, and closes an unused replica.
-    pub(crate) async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
+    pub async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
         let mut upkeep = None;
         let (mut last_probe, mut retry_delay) = (Instant::now(), CHECK_INTERVAL);
         loop {
             _ = timeout_at(
-                self.get_next_tick(CHECK_INTERVAL),
+                self.process.get_next_tick(CHECK_INTERVAL),
                 replica.follower_wakeup.notified(),
             )
             .await;
@@ -305,23 +204,23 @@ impl Node {
             }
             let result = replica.follow_bucket(&mut last_probe).await;
             let route = replica.get_route();
-            let is_standby = route.get_standby() == Some(&self.identity);
+            let is_standby = route.get_standby() == Some(&self.process.identity);
             let (is_owner_needed, is_unused) = {
                 let mut follower = replica.follower.lock();
                 let is_idle = follower.last_use.elapsed() > IDLE_REPLICA_TIMEOUT
                     && !follower.may_regain_ownership();
                 (
                     std::mem::take(&mut follower.is_owner_needed),
-                    is_idle && !is_standby && route.get_owner() != Some(&self.identity),
+                    is_idle && !is_standby && route.get_owner() != Some(&self.process.identity),
                 )
             };
             if replica.is_deleted() || is_unused {
-                return self.spawn_closure(replica);
+                return self.replication.spawn_closure(replica);
             }
             upkeep = is_standby.then(|| {
                 upkeep.take().unwrap_or_else(|| {
                     AbortOnDropHandle::new(tokio::spawn(
-                        replica.clone().run_standby_upkeep(self.clone()),
+                        self.clone().run_standby_upkeep(replica.clone()),
                     ))
                 })
             });
@@ -329,11 +228,15 @@ impl Node {
                 Some(owner) if is_standby => {
                     self.watch_owner(&replica, owner, is_owner_needed).await
                 }
-                owner => (is_owner_needed || owner == Some(&self.identity))
+                owner => (is_owner_needed || owner == Some(&self.process.identity))
                     .then_some(TakeoverCause::Demand { has_request: false }),
             };
-            let result = match cause.filter(|_| result.is_ok() && self.is_ready()) {
-                Some(cause) => self.acquire_ownership(&replica, cause).await.map(drop),
+            let result = match cause.filter(|_| result.is_ok() && self.process.is_ready()) {
+                Some(cause) => self
+                    .takeovers
+                    .acquire_ownership(&replica, cause)
+                    .await
+                    .map(drop),
                 None => result,
             };
             retry_delay = match result {
@@ -345,6 +248,52 @@ impl Node {
                     MAX_RETRY_DELAY.min(2 * retry_delay)
                 }
             };
+        }
+    }
+
+    /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
+    async fn run_standby_upkeep(self: Arc<Self>, replica: Arc<Replica>) {
+        loop {
+            let (is_move_planned, may_trim) = {
+                let follower = replica.follower.lock();
+                let may_trim = follower.test_update(|update| update.is_owner_complete)
+                    || !follower.may_regain_ownership();
+                (follower.is_move_planned(), may_trim)
+            };
+            let upkeep = async {
+                self.maintain_working_set(&replica).await?;
+                replica.follower.lock().is_ready = true;
+                let is_move_cancelled = async {
+                    while replica.follower.lock().is_move_planned() {
+                        sleep(CHECK_INTERVAL).await;
+                    }
+                };
+                match (is_move_planned, may_trim) {
+                    (true, _) => {
+                        tokio::select! {
+                            biased;
+                            result = replica.volume.fill() => result,
+                            () = is_move_cancelled => Ok(()),
+                        }
+                    }
+                    // This task outlives a takeover until the follower's next check.
+                    (false, true) if replica.get_owner().is_none() => {
+                        replica.volume.trim_to_standby_budget().await
+                    }
+                    (false, _) => Ok(()),
+                }
+            };
+            match upkeep.await {
+                Ok(()) => {
+                    _ = timeout(RETURN_PERIOD, replica.upkeep_due.notified()).await;
+                    // Meanwhile more updates arrive, and a checkpoint moves the volume onto them.
+                    sleep(UPKEEP_INTERVAL).await;
+                }
+                Err(error) => {
+                    tracing::warn!(tenant = %replica.tenant, %error, "standby upkeep failed");
+                    sleep(CHECK_INTERVAL).await;
+                }
+            }
         }
     }
 }

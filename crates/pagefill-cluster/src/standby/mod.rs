@@ -3,3 +3,38 @@
 pub(crate) mod follower;
 pub(crate) mod updates;
 pub(crate) mod working_set;
+
+use std::sync::Arc;
+
+use derive_new::new;
+use tokio::sync::Semaphore;
+
+use crate::{
+    balancing::Balancer,
+    failover::takeover::Takeovers,
+    membership::registry::Registry,
+    peers::Peers,
+    process::Process,
+    replication::{Replication, replica_table::ReplicaTable},
+    routing::routes::RouteTable,
+};
+
+/// How many reads of 256 KiB a server has in flight, for all its standbys. They fill a link of
+/// 1 Gbit/s at a round trip of 2 ms, and delay other messages on it by 4 ms at most.
+pub(crate) const MAX_PEER_READ_COUNT: usize = 2;
+
+/// This server's part in the tenants that it has open and does not own.
+#[derive(new)]
+#[allow(clippy::too_many_arguments, reason = "one for each dependency")]
+pub(crate) struct Follower {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    routes: Arc<RouteTable>,
+    replication: Arc<Replication>,
+    balancer: Arc<Balancer>,
+    takeovers: Arc<Takeovers>,
+    #[new(value = "Semaphore::new(MAX_PEER_READ_COUNT)")]
+    peer_reads: Semaphore,
+}

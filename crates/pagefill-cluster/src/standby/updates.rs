@@ -1,29 +1,26 @@
 //! The owner's side of a standby: keeping it current, and moving the tenant to it.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use pagefill_format::{NodeIdentity, Position};
+use derive_new::new;
+use pagefill_format::NodeIdentity;
 use pagefill_protocol::MAX_IN_FLIGHT_COUNT;
 use pagefill_storage::run_blocking;
 use pagefill_volume::PageBatch;
-use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep_until, timeout_at},
-};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Node,
-    message::{Reply, StandbyReport, TenantRequest, Update},
-    replication::{owner::Owner, replica::Replica},
+    failover::handover::Handovers,
+    membership::registry::Registry,
+    message::{Reply, TenantRequest, Update},
+    peers::Peers,
+    process::Process,
+    replication::{
+        owner::Owner,
+        replica::Replica,
+        standby_feed::{HEARTBEAT_INTERVAL, PlannedMove, StandbyState},
+    },
     standby::working_set::record_sent_bytes,
 };
 
@@ -31,81 +28,7 @@ use crate::{
 const REBUILD_DELAY: Duration = Duration::from_millis(500);
 const HOT_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
-/// The standby hears from its owner at least this often.
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const STANDBY_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A standby that lags by more than this reads the records from the bucket.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
-
-/// A plan to pass the tenant to `target` once that has at most `max_missing_page_count` pages left to fill.
-#[derive(Clone)]
-pub(crate) struct PlannedMove {
-    pub target: NodeIdentity,
-    pub max_missing_page_count: u64,
-    /// Until then the group keeps its standby, which has the working set.
-    pub is_target_loaded: bool,
-}
-
-/// A standby that has answered an update.
-#[derive(Clone)]
-pub(crate) struct StandbyState {
-    pub identity: NodeIdentity,
-    pub report: StandbyReport,
-    /// It has acknowledged every page that was hot when it became the standby.
-    pub has_hot_pages: bool,
-}
-
-impl StandbyState {
-    pub fn is_loaded(&self) -> bool {
-        self.report.is_ready && self.has_hot_pages
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Replication {
-    records: Mutex<(Vec<(Position, Bytes)>, usize)>,
-    manifest_revision: AtomicU64,
-    pub update_due: Notify,
-    pub standby: Mutex<Option<StandbyState>>,
-    pub planned_move: Mutex<Option<PlannedMove>>,
-}
-
-impl Replication {
-    pub fn queue_record(&self, position: Position, bytes: Bytes) {
-        let (records, byte_count) = &mut *self.records.lock();
-        *byte_count += bytes.len();
-        records.extend((*byte_count <= MAX_QUEUED_BYTES).then_some((position, bytes)));
-        self.update_due.notify_one();
-    }
-
-    pub fn observe_manifest(&self, revision: u64) {
-        if self.manifest_revision.swap(revision, Relaxed) != revision {
-            self.update_due.notify_one();
-        }
-    }
-
-    fn test_standby(&self, test: impl FnOnce(&StandbyState) -> bool) -> bool {
-        self.standby.lock().as_ref().is_some_and(test)
-    }
-
-    pub fn is_standby_loaded(&self) -> bool {
-        self.test_standby(StandbyState::is_loaded)
-    }
-
-    pub fn is_move_planned(&self) -> bool {
-        self.planned_move.lock().is_some()
-    }
-
-    pub fn plan_move(&self, target: NodeIdentity, max_missing_page_count: u64) {
-        *self.planned_move.lock() = Some(PlannedMove {
-            target,
-            max_missing_page_count,
-            is_target_loaded: false,
-        });
-        self.update_due.notify_one();
-    }
-}
 
 /// What the owner knows about its current standby.
 struct StandbyLink {
@@ -131,7 +54,7 @@ impl Owner {
         let can_check_pages =
             |state: &StandbyState| state.report.is_current || state.report.is_ready;
         if link.last_batch.elapsed() < HOT_PAGE_INTERVAL
-            || !self.replication.test_standby(can_check_pages)
+            || !self.standby_feed.test_standby(can_check_pages)
         {
             return (None, false);
         }
@@ -144,27 +67,38 @@ impl Owner {
         link.last_batch = Instant::now();
         (Some(batch), !has_more)
     }
+}
 
+#[derive(new)]
+pub(crate) struct StandbyUpdates {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    handovers: Arc<Handovers>,
+}
+
+impl StandbyUpdates {
     async fn update_standby(
-        &self,
-        node: &Arc<Node>,
+        self: &Arc<Self>,
+        owner: &Owner,
         replica: &Arc<Replica>,
         link: &mut StandbyLink,
     ) {
-        let (mut records, _) = std::mem::take(&mut *self.replication.records.lock());
+        let mut records = owner.standby_feed.take_records();
         let Some(standby) = link.standby.clone() else {
             return;
         };
         records.sort_by_key(|(position, _)| *position);
         let (planned_move, manifest_revision) = (
-            self.replication
+            owner
+                .standby_feed
                 .planned_move
                 .lock()
                 .clone()
                 .filter(|planned| planned.target == standby),
             replica.log.lock_head().manifest.revision,
         );
-        let is_answering = node.peers.get_silence(&standby).is_zero();
+        let is_answering = self.peers.get_silence(&standby).is_zero();
         if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
             return;
         }
@@ -173,12 +107,12 @@ impl Owner {
             .get_status()
             .unstored_count
             .min(MAX_IN_FLIGHT_COUNT);
-        let (hot_pages, is_hot_set_sent) = self.take_hot_pages(replica, link).await;
+        let (hot_pages, is_hot_set_sent) = owner.take_hot_pages(replica, link).await;
         let is_current = is_answering
             && link.last_update.is_some_and(|(revision, time)| {
                 revision == manifest_revision && time.elapsed() < HEARTBEAT_INTERVAL
             });
-        if self.replication.is_standby_loaded()
+        if owner.standby_feed.is_standby_loaded()
             && is_current
             && records.is_empty()
             && hot_pages.is_none()
@@ -198,18 +132,19 @@ impl Owner {
         let request = TenantRequest::Follow(update).address(&replica.tenant);
         let reply = tokio::select! {
             biased;
-            reply = node.peers.call(&standby, request) => reply.ok(),
-            () = node.peers.wait_for_failure(&standby, STANDBY_FAILURE_TIMEOUT) => None,
+            reply = self.peers.call(&standby, request) => reply.ok(),
+            () = self.peers.wait_for_failure(&standby, STANDBY_FAILURE_TIMEOUT) => None,
         };
         let Some(Reply::Standby(report)) = reply else {
             link.last_update = None;
             if let Some(Reply::Refused) = reply {
                 // It is draining, lacks the store, or has promised a successor.
-                self.replication
+                owner
+                    .standby_feed
                     .planned_move
                     .lock()
                     .take_if(|planned| planned.target == standby);
-                node.peers.start_ping(&standby, UPDATE_INTERVAL);
+                self.peers.start_ping(&standby, UPDATE_INTERVAL);
                 replica.driver.confirm_read(replica).await.ok();
             }
             return;
@@ -219,56 +154,57 @@ impl Owner {
             identity: standby.clone(),
             report,
             has_hot_pages: is_hot_set_sent
-                || self.replication.test_standby(|state| state.has_hot_pages),
+                || owner.standby_feed.test_standby(|state| state.has_hot_pages),
         };
         let is_move_due = planned_move.is_some_and(|planned| {
             state.is_loaded() && report.missing_page_count <= planned.max_missing_page_count
         });
-        *self.replication.standby.lock() = Some(state);
+        *owner.standby_feed.standby.lock() = Some(state);
         // Without the store, a handover would stop the writes of a replicated tenant and then fail.
         if is_move_due
-            && node.has_store_access()
-            && let Err(error) = self.hand_over(node, replica, &standby).await
+            && self.process.has_store_access()
+            && let Err(error) = self.handovers.hand_over(owner, replica, &standby).await
         {
             tracing::warn!(tenant = %replica.tenant, %error, "abandoning a move");
-            *self.replication.planned_move.lock() = None;
+            *owner.standby_feed.planned_move.lock() = None;
         }
     }
 
     /// Has the target of the planned move load the working set, and then lets it replace the standby.
     async fn prepare_move(
         self: Arc<Self>,
-        node: Arc<Node>,
+        owner: Arc<Owner>,
         replica: Arc<Replica>,
         target: NodeIdentity,
     ) {
         let hot_pages = replica.volume.list_hot_pages();
         let request = TenantRequest::LoadWorkingSet { hot_pages }.address(&replica.tenant);
         // After a failure, the target loads the rest as the standby.
-        _ = node.peers.call_live(&target, request).await;
-        if let Some(planned) = &mut *self.replication.planned_move.lock() {
+        _ = self.peers.call_live(&target, request).await;
+        if let Some(planned) = &mut *owner.standby_feed.planned_move.lock() {
             planned.is_target_loaded |= planned.target == target;
         }
-        self.group_check_due.notify_one();
+        owner.group_check_due.notify_one();
     }
 
     /// Returns when the standby may need an update.
-    async fn wait_for_update(&self, node: &Node, replica: &Replica, link: &StandbyLink) {
+    async fn wait_for_update(&self, owner: &Owner, replica: &Replica, link: &StandbyLink) {
         let wait_for_timer = async {
             if link.standby.is_none() {
                 return std::future::pending().await;
             }
             let last_update = link.last_update.map(|(_, time)| time);
-            let is_busy =
-                replica.volume.has_unreported_hot_pages() || !self.replication.is_standby_loaded();
+            let is_busy = replica.volume.has_unreported_hot_pages()
+                || !owner.standby_feed.is_standby_loaded();
             if !is_busy
-                && !self.replication.is_move_planned()
+                && !owner.standby_feed.is_move_planned()
                 && let Some(time) = last_update
             {
                 // A whole number of ticks, so that the heartbeats of all tenants share wakeups.
                 let remaining_time = HEARTBEAT_INTERVAL.saturating_sub(time.elapsed());
                 let tick_count = remaining_time.div_duration_f64(UPDATE_INTERVAL) as u32;
-                let due_at = node.get_next_tick(UPDATE_INTERVAL) + UPDATE_INTERVAL * tick_count;
+                let due_at =
+                    self.process.get_next_tick(UPDATE_INTERVAL) + UPDATE_INTERVAL * tick_count;
                 let hot_pages = replica.volume.wait_for_unreported_hot_pages();
                 if timeout_at(due_at, hot_pages).await.is_err() {
                     return;
@@ -276,7 +212,7 @@ impl Owner {
             }
             // Thousands of standbys may be loading, and frequent polls would delay them all.
             // Hot pages are not delayed, as each batch restarts the backoff.
-            if !self.replication.is_standby_loaded() {
+            if !owner.standby_feed.is_standby_loaded() {
                 let poll_time = link.last_batch.max(link.load_due_at).elapsed();
                 sleep_until(Instant::now() + (poll_time / 4).min(HEARTBEAT_INTERVAL)).await;
             }
@@ -284,16 +220,16 @@ impl Owner {
                 true => HOT_PAGE_INTERVAL,
                 false => UPDATE_INTERVAL,
             };
-            sleep_until(node.get_next_tick(interval)).await
+            sleep_until(self.process.get_next_tick(interval)).await
         };
         tokio::select! {
             biased;
-            () = self.replication.update_due.notified() => {}
+            () = owner.standby_feed.update_due.notified() => {}
             () = wait_for_timer => {}
         }
     }
 
-    pub async fn run_replication(self: Arc<Self>, node: Arc<Node>, replica: Arc<Replica>) {
+    pub async fn run_updates(self: Arc<Self>, owner: Arc<Owner>, replica: Arc<Replica>) {
         let mut link = StandbyLink {
             standby: replica.get_peers().standby,
             last_update: None,
@@ -301,21 +237,21 @@ impl Owner {
             load_due_at: Instant::now(),
         };
         // The source of a move has nothing to load, and a failed standby's replacement has had its delay.
-        if self.predecessor.is_some() && self.predecessor != link.standby {
-            link.load_due_at += REBUILD_DELAY + node.draw_spread_delay();
+        if owner.predecessor.is_some() && owner.predecessor != link.standby {
+            link.load_due_at += REBUILD_DELAY + self.registry.draw_spread_delay();
         }
         let (mut download, mut preparation) = (None, None);
         loop {
             let standby = replica.get_peers().standby;
             if standby != link.standby {
-                *self.replication.standby.lock() = None;
+                *owner.standby_feed.standby.lock() = None;
                 (link.standby, link.last_update) = (standby, None);
                 link.load_due_at = link.load_due_at.max(Instant::now());
             }
-            let planned_move = self.replication.planned_move.lock().clone();
+            let planned_move = owner.standby_feed.planned_move.lock().clone();
             preparation = match planned_move {
                 Some(planned) if planned.is_target_loaded => {
-                    self.group_check_due.notify_one();
+                    owner.group_check_due.notify_one();
                     None
                 }
                 Some(PlannedMove { target, .. }) => {
@@ -323,8 +259,11 @@ impl Owner {
                         *loading == target && !task.is_finished()
                     };
                     preparation.filter(is_running).or_else(|| {
-                        let (node, replica) = (node.clone(), replica.clone());
-                        let task = self.clone().prepare_move(node, replica, target.clone());
+                        let task = self.clone().prepare_move(
+                            owner.clone(),
+                            replica.clone(),
+                            target.clone(),
+                        );
                         Some((target, AbortOnDropHandle::new(tokio::spawn(task))))
                     })
                 }
@@ -333,8 +272,8 @@ impl Owner {
             if link.standby.is_some() {
                 replica.keep_snapshot_sections(&mut download);
             }
-            self.update_standby(&node, &replica, &mut link).await;
-            self.wait_for_update(&node, &replica, &link).await;
+            self.update_standby(&owner, &replica, &mut link).await;
+            self.wait_for_update(&owner, &replica, &link).await;
         }
     }
 }

@@ -19,14 +19,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Liveness, Node, RequestError,
+    error::RequestError,
     message::{Reply, TenantRequest, WorkingSetRead},
+    placement::Liveness,
     replication::replica::Replica,
+    standby::Follower,
 };
 
-/// How many reads of 256 KiB a server has in flight, for all its standbys. They fill a link of
-/// 1 Gbit/s at a round trip of 2 ms, and delay other messages on it by 4 ms at most.
-pub(crate) const MAX_PEER_READ_COUNT: usize = 2;
 /// An owner whose disk has stalled holds one of those reads for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,7 +33,7 @@ const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Reads from an owner until a call fails.
 struct OwnerReader<'a> {
-    node: &'a Node,
+    follower: &'a Follower,
     tenant: &'a TenantName,
     owner: NodeIdentity,
     has_failed: AtomicBool,
@@ -42,7 +41,10 @@ struct OwnerReader<'a> {
 
 impl OwnerReader<'_> {
     async fn send_read(&self, read: WorkingSetRead) -> Option<Reply> {
-        let (peers, _permit) = (&self.node.peers, self.node.peer_reads.acquire().await);
+        let (peers, _permit) = (
+            &self.follower.peers,
+            self.follower.peer_reads.acquire().await,
+        );
         if self.has_failed.load(Relaxed) || peers.get_liveness(&self.owner) == Liveness::Dead {
             return None;
         }
@@ -79,19 +81,6 @@ pub(crate) fn record_sent_bytes(byte_count: usize) {
 }
 
 impl Replica {
-    /// Brings the working set up to date, from the owner as far as it has it.
-    pub async fn maintain_working_set(&self, node: &Node) -> Result<(), VolumeError> {
-        let owner = self.get_route().get_owner().cloned();
-        let reader = owner.map(|owner| OwnerReader {
-            node,
-            tenant: &self.tenant,
-            owner,
-            has_failed: false.into(),
-        });
-        let peer = reader.as_ref().map(|reader| reader as _);
-        self.volume.maintain_working_set_from(peer).await
-    }
-
     /// Starts to download the snapshot's index and hints as `task`, if the file is complete and lacks them.
     /// Only the next standby needs them, which would otherwise read them from the bucket after a failure.
     pub fn keep_snapshot_sections(&self, task: &mut Option<AbortOnDropHandle<()>>) {
@@ -111,27 +100,30 @@ impl Replica {
     }
 }
 
-impl Node {
-    pub(crate) async fn load_working_set(
+impl Follower {
+    pub async fn load_working_set(
         self: &Arc<Self>,
         tenant: &TenantName,
         hot_pages: Vec<PageNumber>,
     ) -> Result<Reply, RequestError> {
-        if !self.is_ready() {
+        if !self.process.is_ready() {
             return Ok(Reply::Refused);
         }
-        let replica = self.open_replica(tenant, Priority::Commit).await?;
+        let replica = self
+            .replication
+            .open_replica(tenant, Priority::Commit)
+            .await?;
         let load = async {
             replica.probe_log().await?;
             replica.volume.record_hot_pages(hot_pages);
-            replica.maintain_working_set(self).await?;
+            self.maintain_working_set(&replica).await?;
             Ok(Reply::Done)
         };
         // A large working set takes longer than the timeouts of an unused replica and of a move.
         let renew_timeouts = async {
             loop {
                 replica.follower.lock().last_use = Instant::now();
-                self.confirm_move(tenant);
+                self.balancer.confirm_move(tenant);
                 sleep(RENEWAL_INTERVAL).await;
             }
         };
@@ -139,12 +131,8 @@ impl Node {
     }
 
     /// Answers from this server's disk, and never makes a store request.
-    pub(crate) async fn read_working_set(
-        &self,
-        tenant: &TenantName,
-        read: WorkingSetRead,
-    ) -> Reply {
-        let Some(replica) = self.find_replica(tenant) else {
+    pub async fn read_working_set(&self, tenant: &TenantName, read: WorkingSetRead) -> Reply {
+        let Some(replica) = self.replicas.find_replica(tenant) else {
             return Reply::Refused;
         };
         run_blocking(move || match read {
@@ -160,5 +148,18 @@ impl Node {
             }
         })
         .await
+    }
+
+    /// Brings the working set up to date, from the owner as far as it has it.
+    pub(super) async fn maintain_working_set(&self, replica: &Replica) -> Result<(), VolumeError> {
+        let owner = replica.get_route().get_owner().cloned();
+        let reader = owner.map(|owner| OwnerReader {
+            follower: self,
+            tenant: &replica.tenant,
+            owner,
+            has_failed: false.into(),
+        });
+        let peer = reader.as_ref().map(|reader| reader as _);
+        replica.volume.maintain_working_set_from(peer).await
     }
 }

@@ -37,7 +37,12 @@ async fn writer_waits_until_a_large_tail_is_compacted() {
     for _ in 0..30 {
         Stream::new(&node, &tenant).execute(&[&sql]).await.unwrap();
         // Each commit is a layer until it is compacted.
-        let layer_count = node.get_tenant_status(&tenant).await.unwrap().layer_count;
+        let layer_count = node
+            .status
+            .get_tenant_status(&tenant)
+            .await
+            .unwrap()
+            .layer_count;
         assert!(
             layer_count as u64 * ROW_BYTES < PAGE_MEMORY.as_u64() * 3 / 4,
             "{layer_count} layers"
@@ -48,7 +53,7 @@ async fn writer_waits_until_a_large_tail_is_compacted() {
 /// Creates the tenant `name`, with two rows of `byte_count` bytes.
 async fn create_tenant_with_rows(node: &Arc<Node>, name: &str, byte_count: u64) -> TenantName {
     let tenant = name.parse().unwrap();
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     let sql = format!(
         "CREATE TABLE item AS SELECT zeroblob({byte_count}) AS body FROM (VALUES (1), (2))"
     );
@@ -84,12 +89,14 @@ async fn only_two_merges_that_use_the_disk_run_at_once() {
     for name in ["first", "second", "third"] {
         let tenant = create_tenant_with_rows(node, name, 9 << 20).await;
         // These merges include the snapshot that the tenant's size makes due.
-        node.run_operation(&tenant, Operation::Snapshot)
+        node.tenants
+            .run_operation(&tenant, Operation::Snapshot)
             .await
             .unwrap();
         let mut stream = Stream::new(node, &tenant);
         (stream.execute(&["INSERT INTO item VALUES (1)"]).await).unwrap();
-        node.run_operation(&tenant, Operation::Compact)
+        node.tenants
+            .run_operation(&tenant, Operation::Compact)
             .await
             .unwrap();
         tenants.push(tenant);
@@ -97,7 +104,10 @@ async fn only_two_merges_that_use_the_disk_run_at_once() {
     network.stores.lock()["0"].config_mut(|config| config.wait_put_per_call = PUT_DURATION);
     let started_at = Instant::now();
     let take_snapshot = async |tenant| {
-        let result = node.run_operation(tenant, Operation::Snapshot).await;
+        let result = node
+            .tenants
+            .run_operation(tenant, Operation::Snapshot)
+            .await;
         result.map(|_| started_at.elapsed())
     };
     let mut durations = (try_join_all(tenants.iter().map(take_snapshot)).await).unwrap();
@@ -154,7 +164,7 @@ async fn read_whose_snapshot_has_expired_names_the_page_memory() {
         .await
         .unwrap();
     tokio::select! {
-        result = node.run_operation(&tenant, Operation::Checkpoint) => result.unwrap(),
+        result = node.tenants.run_operation(&tenant, Operation::Checkpoint) => result.unwrap(),
         never = use_stream => never,
     };
     let error = reader

@@ -44,11 +44,15 @@ async fn requests_for_an_absent_tenant_share_their_opens() {
 async fn calls_that_wait_for_the_same_open_or_listing_share_its_failure() {
     let cluster = Cluster::start(1, Durability::Bucket).await;
     let (node, tenant) = (cluster.get_node(0), "closed".parse().unwrap());
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     cluster.set_store_delay(0, STALL_DURATION);
     let (reads, listings) = tokio::join!(
         send_requests(8, async || execute_sql(node, &tenant, READ).await.is_err()),
-        send_requests(8, async || node.get_version_status().await.is_err()),
+        send_requests(8, async || node
+            .versions
+            .get_version_status()
+            .await
+            .is_err()),
     );
     for (has_failed, time) in reads.into_iter().chain(listings) {
         assert!(has_failed && time < 15 * SECOND, "{time:?}");
@@ -65,11 +69,19 @@ async fn server_that_is_stuck_in_its_start_holds_up_no_other() {
     };
     let check_others = async {
         set_put_delay(SECOND / 10);
-        while node.get_version_status().await.unwrap().nodes.len() < 4 {
+        while node
+            .versions
+            .get_version_status()
+            .await
+            .unwrap()
+            .nodes
+            .len()
+            < 4
+        {
             sleep(SECOND / 100).await;
         }
         set_put_delay(STALL_DURATION);
-        let nodes = timeout(3 * SECOND, node.list_nodes())
+        let nodes = timeout(3 * SECOND, node.servers.list_nodes())
             .await
             .unwrap()
             .unwrap();
@@ -90,7 +102,7 @@ async fn read_is_answered_if_its_server_shuts_down_while_it_opens_the_tenant() {
         let directory = tempfile::tempdir().unwrap();
         let (network, nodes) = start_cluster(directory.path(), 3).await;
         let (node, tenant) = (&nodes[index], "app".parse().unwrap());
-        node.create_tenant(&tenant).await.unwrap();
+        node.tenants.create_tenant(&tenant).await.unwrap();
         let store = network.stores.lock()[&index.to_string()].clone();
         store.config_mut(|config| config.wait_get_per_call = 2 * SECOND);
         let shut_down = async {
@@ -208,7 +220,7 @@ async fn continuous_writes_do_not_starve_requested_merges() {
         let check = async || {
             let txid = cluster.get_status(0).await.txid;
             let node = cluster.get_node(0);
-            (node.run_operation(&cluster.tenant, operation).await).unwrap();
+            (node.tenants.run_operation(&cluster.tenant, operation).await).unwrap();
             assert!(read_layer_txid(&cluster, layer_index).await >= txid);
         };
         run_beside_writes(&cluster, SECOND / 50, check).await;

@@ -40,7 +40,8 @@ async fn open_sparse_tenant(
         .unwrap();
     // The fill must be paused before its first read ends.
     set_read_latency(network, Duration::from_millis(50));
-    node.run_operation(&tenant, Operation::PauseFill)
+    node.tenants
+        .run_operation(&tenant, Operation::PauseFill)
         .await
         .unwrap();
     set_read_latency(network, Duration::ZERO);
@@ -54,7 +55,12 @@ async fn hot_requests_are_answered_while_cold_ones_fill_their_limit() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
-    let owner = nodes[0].get_tenant_status(&tenant).await.unwrap().owner;
+    let owner = nodes[0]
+        .status
+        .get_tenant_status(&tenant)
+        .await
+        .unwrap()
+        .owner;
     let owner: &Arc<Node> = &nodes[owner.unwrap().parse::<usize>().unwrap()];
 
     // Virtual time stands still while a thread is blocked, so no request may block one on a page.
@@ -95,6 +101,7 @@ async fn cold_write_leaves_an_owner_that_has_lost_the_store() {
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
     let owner_id = nodes[0]
+        .status
         .get_tenant_status(&tenant)
         .await
         .unwrap()

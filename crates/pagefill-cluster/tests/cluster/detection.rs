@@ -30,11 +30,11 @@ impl Fixture {
             nodes.insert(id.clone(), node.await.unwrap());
         }
         let (node, tenant) = (&nodes["0.0"], "app".parse().unwrap());
-        node.create_tenant(&tenant).await.unwrap();
+        node.tenants.create_tenant(&tenant).await.unwrap();
         let creation = execute_sql(node, &tenant, "CREATE TABLE item (body)");
         creation.await.unwrap();
         sleep(Duration::from_secs(14)).await;
-        let status = node.get_tenant_status(&tenant).await.unwrap();
+        let status = node.status.get_tenant_status(&tenant).await.unwrap();
         // Faults begin at 15 s, before the pings that every server sends each second.
         sleep(Duration::from_secs(1)).await;
         Self {
@@ -72,7 +72,9 @@ impl Fixture {
     }
 
     async fn get_owner(&self) -> String {
-        let status = self.nodes[&self.standby].get_tenant_status(&self.tenant);
+        let status = self.nodes[&self.standby]
+            .status
+            .get_tenant_status(&self.tenant);
         status.await.unwrap().owner.unwrap()
     }
 }
@@ -121,12 +123,12 @@ async fn stalled_control_connection_causes_no_failover() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 4).await;
     let tenant = "app".parse().unwrap();
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     execute_sql(&nodes[0], &tenant, "CREATE TABLE item (body)")
         .await
         .unwrap();
     sleep(Duration::from_secs(5)).await;
-    let before = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let before = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
     assert!(before.standby.is_some());
 
     // A commit outlasts the takeover timeout, and a ping takes TCP's minimum retransmission timeout.
@@ -139,7 +141,7 @@ async fn stalled_control_connection_causes_no_failover() {
             .await
             .unwrap();
     }
-    let after = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let after = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
     assert_eq!((after.owner, after.epoch), (before.owner, before.epoch));
 }
 

@@ -18,7 +18,7 @@ async fn start_server(directory: &Path) -> (Arc<Node>, TenantName) {
     let (network, tenant) = (Arc::new(Network::default()), "app".parse().unwrap());
     let start = network.start_process(directory, "0", "0", Default::default());
     let node = start.await.unwrap();
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     (node, tenant)
 }
 
@@ -42,22 +42,33 @@ async fn tenant_opens_while_the_deletion_of_its_unused_directory_stalls() {
 
     let tenant = "shop".parse().unwrap();
     let write = async {
-        node.create_tenant(&tenant).await?;
+        node.tenants.create_tenant(&tenant).await?;
         execute_sql(&node, &tenant, "CREATE TABLE item AS SELECT 1 AS body").await
     };
     let result = timeout(TIMEOUT, write).await;
     result.expect("the open has waited for the disk").unwrap();
     // The deletion could remove whatever the new volume wrote.
-    assert!((node.run_operation(&tenant, Operation::Checkpoint).await).is_err());
+    assert!(
+        (node
+            .tenants
+            .run_operation(&tenant, Operation::Checkpoint)
+            .await)
+            .is_err()
+    );
 
     drop(fault);
     let wait_for_file = async {
-        while (node.run_operation(&tenant, Operation::Checkpoint).await).is_err() {
+        while (node
+            .tenants
+            .run_operation(&tenant, Operation::Checkpoint)
+            .await)
+            .is_err()
+        {
             sleep(Duration::from_millis(20)).await;
         }
     };
     timeout(TIMEOUT, wait_for_file).await.unwrap();
-    let status = node.get_tenant_status(&tenant).await.unwrap();
+    let status = node.status.get_tenant_status(&tenant).await.unwrap();
     assert!(status.database_path.unwrap().exists() && !old_path.exists());
 }
 
@@ -73,16 +84,26 @@ async fn merge_without_scratch_space_is_reported_and_stops_no_merge_in_memory() 
         let response = execute_sql(&node, &tenant, &sql).await.unwrap();
         assert!(!response.contains("error"), "{response}");
         sleep(Duration::from_secs(5)).await;
-        node.get_tenant_status(&tenant).await.unwrap()
+        node.status.get_tenant_status(&tenant).await.unwrap()
     };
     (execute_sql(&node, &tenant, "CREATE TABLE item (body)").await).unwrap();
-    (node.run_operation(&tenant, Operation::Compact).await).unwrap();
+    (node
+        .tenants
+        .run_operation(&tenant, Operation::Compact)
+        .await)
+        .unwrap();
     let scratch_directory = directory.path().join("scratch");
     fs::remove_dir(&scratch_directory).unwrap();
     let blocked = insert_rows(18, 1 << 20).await;
     insert_rows(1, 1).await;
     // This compacts the tail, and then fails to merge all change files.
-    assert!((node.run_operation(&tenant, Operation::Compact).await).is_err());
+    assert!(
+        (node
+            .tenants
+            .run_operation(&tenant, Operation::Compact)
+            .await)
+            .is_err()
+    );
     // A merge of this commit with the previous one is due, and fits in memory.
     let status = insert_rows(9, 1 << 20).await;
     assert_eq!(status.layer_count, blocked.layer_count + 1);
@@ -91,6 +112,6 @@ async fn merge_without_scratch_space_is_reported_and_stops_no_merge_in_memory() 
 
     fs::create_dir(&scratch_directory).unwrap();
     sleep(Duration::from_secs(16)).await;
-    let status = node.get_tenant_status(&tenant).await.unwrap();
+    let status = node.status.get_tenant_status(&tenant).await.unwrap();
     assert_eq!((status.layer_count, status.fill_error), (1, None));
 }

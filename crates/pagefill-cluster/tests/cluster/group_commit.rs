@@ -26,13 +26,15 @@ async fn measure_latencies(durability: Durability) -> Vec<Duration> {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     let tenant: TenantName = "app".parse().unwrap();
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     let create_table = execute_sql(&nodes[0], &tenant, "CREATE TABLE item (value)");
     create_table.await.unwrap();
-    let set_level = nodes[0].run_operation(&tenant, Operation::SetDurability(durability));
+    let set_level = nodes[0]
+        .tenants
+        .run_operation(&tenant, Operation::SetDurability(durability));
     set_level.await.unwrap();
     sleep(Duration::from_secs(5)).await;
-    let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let status = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
     assert_eq!(status.is_replicating, durability == Durability::Replicated);
     let owner_id = status.owner.unwrap();
     network.stores.lock()[&owner_id].config_mut(|config| config.wait_put_per_call = PUT_LATENCY);
@@ -97,7 +99,7 @@ async fn consecutive_slow_writes_release_the_write_lock_to_a_write_by_sql_id() {
     let directory = tempfile::tempdir().unwrap();
     let (_network, nodes) = start_cluster(directory.path(), 1).await;
     let (node, tenant) = (&nodes[0], &"app".parse::<TenantName>().unwrap());
-    node.create_tenant(tenant).await.unwrap();
+    node.tenants.create_tenant(tenant).await.unwrap();
     let create_table = execute_sql(node, tenant, "CREATE TABLE item (value)");
     create_table.await.unwrap();
     let (write_count, is_stopped, write_notification) =
@@ -152,7 +154,7 @@ fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() 
         let directory = tempfile::tempdir().unwrap();
         let (_network, nodes) = start_cluster(directory.path(), 1).await;
         let (node, tenant) = (&nodes[0], &"app".parse::<TenantName>().unwrap());
-        node.create_tenant(tenant).await.unwrap();
+        node.tenants.create_tenant(tenant).await.unwrap();
         let create_table = execute_sql(node, tenant, "CREATE TABLE item (value)");
         create_table.await.unwrap();
         let mut guard = occupy_blocking_thread(None).await;
@@ -174,7 +176,7 @@ fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() 
         };
         let deletion = async {
             sleep(Duration::from_millis(500)).await;
-            node.delete_tenant(tenant).await
+            node.tenants.delete_tenant(tenant).await
         };
         tokio::join!(deletion, run_batches, writes.join_all()).0
     };

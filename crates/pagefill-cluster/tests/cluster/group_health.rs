@@ -77,7 +77,7 @@ impl Cluster {
     }
 
     async fn get_status_error(&self, index: usize) -> ErrorKind {
-        let status = self.get_node(index).get_tenant_status(&self.tenant);
+        let status = self.get_node(index).status.get_tenant_status(&self.tenant);
         status.await.unwrap_err().kind
     }
 
@@ -85,7 +85,7 @@ impl Cluster {
     async fn abandon_deletion(&self, owner: usize, put_delay: Duration) {
         // The request for a sweep precedes the seal.
         self.set_put_delay(owner, Duration::from_millis(200));
-        let deletion = self.get_node(owner).delete_tenant(&self.tenant);
+        let deletion = self.get_node(owner).tenants.delete_tenant(&self.tenant);
         let delay_seal = async {
             sleep(Duration::from_millis(100)).await;
             self.set_put_delay(owner, put_delay);
@@ -252,6 +252,7 @@ async fn drain_ships_the_only_copy_of_commits_or_fails() {
         cluster.crash_servers(&[owner, standby]);
         let result = cluster
             .get_node(witness)
+            .servers
             .drain_node(&witness.to_string())
             .await;
         assert_eq!(result.is_ok(), has_store, "{result:?}");
@@ -270,11 +271,11 @@ async fn drain_fails_while_a_log_that_was_not_mounted_has_the_only_copy_of_commi
         cluster.start_server(index, None).await;
     }
     let node_id = witness.to_string();
-    let error = (cluster.get_node(witness).drain_node(&node_id).await).unwrap_err();
+    let error = (cluster.get_node(witness).servers.drain_node(&node_id).await).unwrap_err();
     assert!(error.message.contains("such as app"), "{error}");
     cluster.crash_servers(&[witness]);
     cluster.start_server(witness, Some(&wal_directory)).await;
-    (cluster.get_node(witness).drain_node(&node_id).await).unwrap();
+    (cluster.get_node(witness).servers.drain_node(&node_id).await).unwrap();
     cluster.crash_servers(&[witness]);
     assert_eq!(cluster.count_rows(owner).await.unwrap(), 3);
 }
@@ -311,7 +312,11 @@ async fn tenant_gets_a_witness_while_it_is_being_moved() {
     let mut cluster = Cluster::start(1, Durability::Replicated).await;
     let source = cluster.get_node(0).clone();
     for name in ["b", "c", "d"] {
-        source.create_tenant(&name.parse().unwrap()).await.unwrap();
+        source
+            .tenants
+            .create_tenant(&name.parse().unwrap())
+            .await
+            .unwrap();
     }
     let fill = "CREATE TABLE note AS WITH RECURSIVE series (n) AS
         (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 2000) SELECT randomblob(3000) FROM series";
@@ -320,7 +325,9 @@ async fn tenant_gets_a_witness_while_it_is_being_moved() {
         crate::support::execute_sql(&source, tenant, fill)
             .await
             .unwrap();
-        let snapshot = source.run_operation(tenant, pagefill_cluster::Operation::Snapshot);
+        let snapshot = source
+            .tenants
+            .run_operation(tenant, pagefill_cluster::Operation::Snapshot);
         snapshot.await.unwrap();
     }
     cluster.start_server(1, None).await;
@@ -331,7 +338,7 @@ async fn tenant_gets_a_witness_while_it_is_being_moved() {
     cluster.start_server(2, None).await;
     sleep(SETTLING_TIME).await;
     for tenant in &tenants {
-        let status = source.get_tenant_status(tenant).await.unwrap();
+        let status = source.status.get_tenant_status(tenant).await.unwrap();
         assert!(status.witness.is_some(), "{status:?}");
     }
 }
@@ -427,7 +434,10 @@ async fn replaced_owner_without_peers_and_store_reports_no_status() {
     let [owner, standby, _] = cluster.get_group(0).await;
     cluster.crash_servers(&[owner]);
     cluster.insert_rows(standby, 1).await;
-    let status = cluster.get_node(owner).get_tenant_status(&cluster.tenant);
+    let status = cluster
+        .get_node(owner)
+        .status
+        .get_tenant_status(&cluster.tenant);
     assert_eq!(status.await.unwrap_err().kind, ErrorKind::Unavailable);
 }
 
@@ -522,7 +532,7 @@ async fn status_settles_a_dead_owners_restore() {
         sleep(Duration::from_millis(100)).await;
     };
     tokio::select! {
-        result = cluster.get_node(0).restore_tenant(&cluster.tenant, target) => panic!("the restore ended: {result:?}"),
+        result = cluster.get_node(0).tenants.restore_tenant(&cluster.tenant, target) => panic!("the restore ended: {result:?}"),
         () = wait_for_seal => {}
     }
     cluster.assert_stable_status_after_restart().await;
@@ -546,9 +556,17 @@ async fn status_of_a_stopped_replicated_group_fails_until_its_members_return() {
     let expected = cluster.get_status(owner).await;
     cluster.kill_servers(&group);
     let node = cluster.get_node(outsider);
-    let error = node.get_tenant_status(&cluster.tenant).await.unwrap_err();
+    let error = node
+        .status
+        .get_tenant_status(&cluster.tenant)
+        .await
+        .unwrap_err();
     assert!(error.message.contains("accept-data-loss"), "{error}");
-    let epoch = node.read_tenant_epoch(&cluster.tenant).await.unwrap();
+    let epoch = node
+        .status
+        .read_tenant_epoch(&cluster.tenant)
+        .await
+        .unwrap();
     assert_eq!(epoch, expected.epoch);
     for index in group {
         let wal_directory = cluster.get_wal_directory(index);
@@ -728,7 +746,7 @@ async fn drain_in_a_store_outage_does_not_delay_replicated_writes() {
         }
     };
     tokio::select! {
-        result = cluster.get_node(witness).drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
+        result = cluster.get_node(witness).servers.drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
         () = writes => assert!(!cluster.get_node(owner).is_ready()),
     }
 }
@@ -741,7 +759,7 @@ async fn drain_without_store_reads_does_not_stop_a_replicated_tenant() {
         cluster.stall_store_reads(is_listing);
         let owner_id = owner.to_string();
         tokio::select! {
-            result = cluster.get_node(witness).drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
+            result = cluster.get_node(witness).servers.drain_node(&owner_id) => panic!("the drain ended: {result:?}"),
             () = cluster.assert_prompt_writes(witness) => assert!(!cluster.get_node(owner).is_ready()),
         }
     }
@@ -764,7 +782,7 @@ async fn owner_that_alone_has_no_listings_is_drained() {
     cluster.network.stores.lock()[&cluster.processes[owner].address]
         .config_mut(|config| config.wait_list_per_call = STALL_DURATION);
     let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
-    tokio::spawn(async move { node.drain_node(&owner_id).await });
+    tokio::spawn(async move { node.servers.drain_node(&owner_id).await });
     sleep(SETTLING_TIME).await;
     let status = cluster.get_status(witness).await;
     assert_eq!(status.owner, Some(standby.to_string()));
@@ -795,7 +813,10 @@ async fn read_txids_around_restart(put_delay: Duration) -> (Txid, Result<Txid, E
     cluster.kill_servers(&[owner]);
     cluster.start_server(owner, None).await;
     cluster.set_put_delay(owner, put_delay);
-    let status = cluster.get_node(witness).get_tenant_status(&cluster.tenant);
+    let status = cluster
+        .get_node(witness)
+        .status
+        .get_tenant_status(&cluster.tenant);
     let after = status.await.map(|status| status.txid);
     (before, after.map_err(|error| error.kind))
 }
@@ -807,7 +828,7 @@ async fn drain_skips_a_standby_that_alone_has_no_listings() {
     cluster.stall_listings(standby);
     sleep(SETTLING_TIME).await;
     let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
-    tokio::spawn(async move { node.drain_node(&owner_id).await });
+    tokio::spawn(async move { node.servers.drain_node(&owner_id).await });
     cluster.assert_prompt_writes(witness).await;
     let status = cluster.get_status(witness).await;
     assert_ne!(status.owner, Some(owner.to_string()));
@@ -823,7 +844,7 @@ async fn standby_that_alone_has_no_listings_passes_its_takeover_on() {
             cluster.insert_rows(witness, 1).await;
             let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
             match is_drain {
-                true => _ = tokio::spawn(async move { node.drain_node(&owner_id).await }),
+                true => _ = tokio::spawn(async move { node.servers.drain_node(&owner_id).await }),
                 false => cluster.kill_servers(&[owner]),
             }
             for _ in 0..5 {
@@ -883,7 +904,7 @@ async fn drain_does_not_stop_writes_if_the_peers_puts_recover_before_any_gets() 
     cluster.stall_store_reads(false);
     cluster.set_put_delay(owner, STALL_DURATION);
     let (node, owner_id) = (cluster.get_node(witness).clone(), owner.to_string());
-    tokio::spawn(async move { node.drain_node(&owner_id).await });
+    tokio::spawn(async move { node.servers.drain_node(&owner_id).await });
     cluster.assert_prompt_writes(witness).await;
 }
 

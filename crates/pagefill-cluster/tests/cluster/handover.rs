@@ -31,7 +31,7 @@ async fn write_transaction_that_stays_active_expires_after_five_seconds() {
     let owner_id = owner.to_string();
     let (result, drain) = tokio::join!(
         run_transaction,
-        cluster.get_node(witness).drain_node(&owner_id)
+        cluster.get_node(witness).servers.drain_node(&owner_id)
     );
     drain.unwrap();
     assert_eq!(result.unwrap_err().kind, ErrorKind::StreamExpired);
@@ -57,7 +57,7 @@ async fn transaction_whose_statement_is_running_may_commit_before_the_handover()
     };
     let drain = async {
         sleep(2 * INTERVAL).await;
-        node.drain_node(&owner_id).await.unwrap();
+        node.servers.drain_node(&owner_id).await.unwrap();
     };
     tokio::join!(run_transaction, cluster.insert_rows(owner, 1), drain)
         .0
@@ -81,7 +81,7 @@ async fn overlapping_transactions_each_get_five_seconds() {
     };
     let drain = async {
         sleep(INTERVAL).await;
-        node.drain_node(&owner_id).await.unwrap();
+        node.servers.drain_node(&owner_id).await.unwrap();
     };
     // This one covers the instants between the others, and must not prevent the handover.
     let run_long_read = async {
@@ -113,7 +113,7 @@ async fn transaction_that_waits_out_a_long_handover_runs_on_the_successor() {
     };
     let drain = async {
         sleep(INTERVAL).await;
-        node.drain_node(&owner_id).await.unwrap();
+        node.servers.drain_node(&owner_id).await.unwrap();
     };
     let delay_store = async {
         sleep(Duration::from_secs(15)).await;
@@ -146,7 +146,7 @@ async fn long_read_that_loses_its_owner_runs_on_the_successor() {
         sleep(Duration::from_secs(16)).await;
         for index in &group[..2] {
             let (node, id) = (cluster.get_node(*index), index.to_string());
-            node.drain_node(&id).await.unwrap();
+            node.servers.drain_node(&id).await.unwrap();
         }
         held_ids.send_replace([].into());
     };
@@ -172,7 +172,7 @@ async fn transaction_that_begins_in_the_request_of_a_commit_gets_five_seconds() 
         panic!("the transactions have prevented the handover");
     };
     let drain = async {
-        node.drain_node(&owner_id).await.unwrap();
+        node.servers.drain_node(&owner_id).await.unwrap();
         started_at.elapsed()
     };
     let (result, drain_duration) = tokio::join!(run_transactions, drain);
@@ -236,7 +236,7 @@ async fn cursor_that_has_committed_is_read_to_its_end_before_the_handover() {
         sleep(10 * INTERVAL).await;
         read_cursor.await
     };
-    let (drain, ..) = tokio::join!(node.drain_node(&owner_id), commit, wait_for_lock);
+    let (drain, ..) = tokio::join!(node.servers.drain_node(&owner_id), commit, wait_for_lock);
     drain.unwrap();
     assert_eq!(cluster.count_rows(witness).await.unwrap(), 3);
 }

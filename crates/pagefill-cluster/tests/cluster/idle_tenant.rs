@@ -21,14 +21,14 @@ async fn lose_owner_and_standby(
 ) -> (Arc<Network>, Vec<Arc<Node>>, TenantStatus) {
     let (network, mut nodes) = start_cluster(directory, 4).await;
     let (node, tenant) = (&nodes[0], &"app".parse().unwrap());
-    node.create_tenant(tenant).await.unwrap();
+    node.tenants.create_tenant(tenant).await.unwrap();
     let operation = Operation::SetDurability(durability);
-    node.run_operation(tenant, operation).await.unwrap();
+    node.tenants.run_operation(tenant, operation).await.unwrap();
     execute_sql(node, tenant, "CREATE TABLE item (body)")
         .await
         .unwrap();
     sleep(Duration::from_secs(15)).await;
-    let status = node.get_tenant_status(tenant).await.unwrap();
+    let status = node.status.get_tenant_status(tenant).await.unwrap();
     for id in [&status.owner, &status.standby].into_iter().flatten() {
         network.stores.lock()[id].config_mut(|config| {
             config.wait_list_per_call = Duration::from_secs(3600);
@@ -59,8 +59,8 @@ async fn tokens_are_revoked_at_both_levels() {
         let directory = tempfile::tempdir().unwrap();
         let (_network, nodes, before) = lose_owner_and_standby(directory.path(), durability).await;
         let (node, tenant) = (&nodes[0], &before.name);
-        let revoked_at_ms = node.revoke_tokens(tenant, None).await.unwrap();
-        let after = node.get_tenant_status(tenant).await.unwrap();
+        let revoked_at_ms = node.tenants.revoke_tokens(tenant, None).await.unwrap();
+        let after = node.status.get_tenant_status(tenant).await.unwrap();
         assert_eq!(after.owner, before.witness);
         let grant = Grant {
             key_id: None,

@@ -24,7 +24,7 @@ async fn start_activation(
     cluster.network.stores.lock()[&cluster.processes[0].address]
         .config_mut(|config| config.wait_put_per_call = PUT_DELAY);
     let (node, name) = (cluster.get_node(0).clone(), tenant.clone());
-    let creation = tokio::spawn(async move { node.create_tenant(&name).await });
+    let creation = tokio::spawn(async move { node.tenants.create_tenant(&name).await });
     let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
     // The registry entry is the last write before the activation.
     while !(list_registered_tenants(&store).await.unwrap()).contains(tenant) {
@@ -40,7 +40,7 @@ async fn activation_is_not_applied_after_a_read_has_found_no_tenant() {
         let cluster = Cluster::start(3, Durability::Bucket).await;
         let (reader, tenant) = (cluster.get_node(1), "shop".parse().unwrap());
         let read_tenant = async || match is_status_request {
-            true => reader.get_tenant_status(&tenant).await.map(drop),
+            true => reader.status.get_tenant_status(&tenant).await.map(drop),
             false => execute_sql(reader, &tenant, "SELECT 1").await.map(drop),
         };
         let _creation = start_activation(&cluster, &tenant).await;
@@ -93,7 +93,7 @@ async fn list_omits_and_settles_an_unfinished_creation() {
     let _creation = start_activation(&cluster, &"shop".parse().unwrap()).await;
     cluster.crash_servers(&[0]);
     for _ in 0..2 {
-        let statuses = reader.list_tenants().await.unwrap();
+        let statuses = reader.status.list_tenants().await.unwrap();
         let names = Vec::from_iter(statuses.iter().map(|entry| entry.get_name().as_str()));
         assert_eq!(names, ["app"]);
         sleep(PUT_DELAY).await;

@@ -75,12 +75,17 @@ impl Scenario {
 
     async fn run_operation(&self, index: usize, operation: Operation) -> Result<(), RequestError> {
         let node = self.cluster.get_node(index);
-        node.run_operation(&self.cluster.tenant, operation).await
+        node.tenants
+            .run_operation(&self.cluster.tenant, operation)
+            .await
     }
 
     async fn restore(&self, index: usize, txid: Txid) -> Result<Restoration, RequestError> {
         let node = self.cluster.get_node(index);
-        (node.restore_tenant(&self.cluster.tenant, RestoreTarget::Txid(txid))).await
+        (node
+            .tenants
+            .restore_tenant(&self.cluster.tenant, RestoreTarget::Txid(txid)))
+        .await
     }
 
     /// Runs the router's `request`, whose reply is lost, so that it is retried after `interlude`.
@@ -145,7 +150,7 @@ async fn late_restore_is_not_applied() {
 async fn late_deletion_is_not_applied() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let router = scenario.cluster.get_node(scenario.router);
-    (scenario.deliver_late(router.delete_tenant(&scenario.cluster.tenant))).await;
+    (scenario.deliver_late(router.tenants.delete_tenant(&scenario.cluster.tenant))).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -170,7 +175,12 @@ async fn late_drain_is_not_applied() {
     let target = &cluster.processes[1];
     cluster.network.messages.lock().clear();
     cluster.isolate_server(1);
-    cluster.get_node(0).drain_node("1").await.unwrap_err();
+    cluster
+        .get_node(0)
+        .servers
+        .drain_node("1")
+        .await
+        .unwrap_err();
     cluster.network.silent_ids.lock().clear();
     let messages = cluster.network.messages.lock().clone().into_iter();
     let messages = messages.filter(|(address, _)| *address == target.address);
@@ -505,7 +515,7 @@ async fn read_needs_no_seal_if_the_owner_was_idle_or_there_is_none() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let (cluster, router) = (&scenario.cluster, scenario.router);
     let (node, unowned_tenant) = (cluster.get_node(router), "unowned".parse().unwrap());
-    node.create_tenant(&unowned_tenant).await.unwrap();
+    node.tenants.create_tenant(&unowned_tenant).await.unwrap();
     sleep(SECOND).await;
     (0..4).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
     (crate::support::execute_sql(node, &unowned_tenant, "SELECT 1").await).unwrap();
@@ -551,7 +561,10 @@ async fn deletion_that_waits_for_a_group_change_ends_with_its_lease() {
     let (cluster, owner) = (&scenario.cluster, scenario.owner);
     // The group's seal begins while the deletion requests its sweep.
     scenario.set_owner_put_delay(SECOND / 2);
-    let deletion = cluster.get_node(owner).delete_tenant(&cluster.tenant);
+    let deletion = cluster
+        .get_node(owner)
+        .tenants
+        .delete_tenant(&cluster.tenant);
     let change_group = async {
         sleep(SECOND / 10).await;
         scenario.set_owner_put_delay(4 * SECOND);
@@ -578,7 +591,13 @@ async fn standby_does_not_show_the_state_before_its_partitioned_owners_deletion_
         (cluster.network.stall_ends.lock()).insert(address, Instant::now() + SECOND / 2);
         let command = async {
             match is_deletion {
-                true => cluster.get_node(owner).delete_tenant(&cluster.tenant).await,
+                true => {
+                    cluster
+                        .get_node(owner)
+                        .tenants
+                        .delete_tenant(&cluster.tenant)
+                        .await
+                }
                 false => scenario.restore(owner, scenario.empty_txid).await.map(drop),
             }
         };
@@ -613,6 +632,7 @@ async fn failed_status_does_not_deny_the_change_before_it() {
     cluster.crash_servers(&[router]);
     let status = cluster
         .get_node(router)
+        .status
         .get_status_after_change(&cluster.tenant);
     assert_eq!(status.await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }
@@ -633,7 +653,7 @@ impl Scenario {
             let node = cluster.get_node(router);
             match command {
                 Command::Write => cluster.execute(router, INSERT).await.map(drop),
-                Command::Deletion => node.delete_tenant(&cluster.tenant).await,
+                Command::Deletion => node.tenants.delete_tenant(&cluster.tenant).await,
                 Command::Restore => self.restore(router, self.empty_txid).await.map(drop),
             }
         };

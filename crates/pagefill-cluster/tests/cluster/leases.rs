@@ -20,7 +20,7 @@ async fn revocation_is_deleted_only_after_its_process_would_have_ended_itself() 
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 1).await;
     let tenant = "app".parse().unwrap();
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     let bucket = network.stores.lock()["0"].clone();
     let key = Path::parse("revocations/0000000000000001/app,1").unwrap();
     bucket.put(&key, Default::default()).await.unwrap();

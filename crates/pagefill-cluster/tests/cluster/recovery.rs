@@ -26,7 +26,11 @@ impl Cluster {
     }
 
     async fn accept_data_loss(&self, index: usize) -> Result<(), RequestError> {
-        (self.get_node(index).accept_data_loss(&self.tenant, None)).await
+        (self
+            .get_node(index)
+            .takeovers
+            .accept_data_loss(&self.tenant, None))
+        .await
     }
 
     async fn assert_tail_is_missing(&self, index: usize) {
@@ -165,11 +169,19 @@ async fn loss_is_not_accepted_while_a_running_member_cannot_read_its_log() {
 async fn loss_is_accepted_only_for_the_epoch_of_the_command() {
     let (cluster, _, outsider) = crash_group().await;
     let node = cluster.get_node(outsider);
-    let epoch = node.read_tenant_epoch(&cluster.tenant).await.unwrap();
-    let result = node.accept_data_loss(&cluster.tenant, epoch.checked_sub(1));
+    let epoch = node
+        .status
+        .read_tenant_epoch(&cluster.tenant)
+        .await
+        .unwrap();
+    let result = node
+        .takeovers
+        .accept_data_loss(&cluster.tenant, epoch.checked_sub(1));
     assert!(result.await.is_err());
     cluster.assert_tail_is_missing(outsider).await;
-    let result = node.accept_data_loss(&cluster.tenant, Some(epoch));
+    let result = node
+        .takeovers
+        .accept_data_loss(&cluster.tenant, Some(epoch));
     result.await.unwrap();
     assert_eq!(cluster.count_rows(outsider).await.unwrap(), 0);
 }

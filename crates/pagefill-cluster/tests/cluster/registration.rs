@@ -18,5 +18,5 @@ async fn member_that_stalls_during_a_join_learns_of_it_when_the_stall_ends() {
     let _new_node = new_node.await.unwrap();
     assert!(Instant::now() < stall_end, "the join waited for the member");
     sleep(STALL_DURATION).await;
-    assert_eq!(nodes[0].list_nodes().await.unwrap().len(), 2);
+    assert_eq!(nodes[0].servers.list_nodes().await.unwrap().len(), 2);
 }

@@ -15,7 +15,8 @@ const STORE_DELAY: Duration = Duration::from_millis(100);
 async fn restore_succeeds_although_two_compactions_release_its_layers() {
     let cluster = Cluster::start(1, Durability::Bucket).await;
     let (node, tenant) = (cluster.get_node(0), &cluster.tenant);
-    let run_operation = async |operation| node.run_operation(tenant, operation).await.unwrap();
+    let run_operation =
+        async |operation| node.tenants.run_operation(tenant, operation).await.unwrap();
     cluster.insert_rows(0, 1).await;
     run_operation(Operation::Compact).await;
     cluster.insert_rows(0, 1).await;
@@ -35,7 +36,9 @@ async fn restore_succeeds_although_two_compactions_release_its_layers() {
     };
     let restore = async {
         sleep(STORE_DELAY).await;
-        node.restore_tenant(tenant, RestoreTarget::Txid(txid)).await
+        node.tenants
+            .restore_tenant(tenant, RestoreTarget::Txid(txid))
+            .await
     };
     let ((), restoration) = tokio::join!(biased; compact, restore);
     assert_eq!(restoration.unwrap().restored_txid, Some(txid));

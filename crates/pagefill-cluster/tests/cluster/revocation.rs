@@ -54,13 +54,13 @@ async fn start_unknown_owner(
     let address = network.nodes.lock().remove("0").unwrap();
     let owner = network.start_node(directory.path(), "1", Default::default());
     let owner = owner.await.unwrap();
-    owner.create_tenant(tenant).await.unwrap();
+    owner.tenants.create_tenant(tenant).await.unwrap();
     let response = execute_sql(&owner, tenant, "CREATE TABLE t (a)").await;
     response.unwrap();
     // A new owner changes the manifest once, which would show it a revocation.
     tokio::time::sleep(Duration::from_secs(2)).await;
     network.nodes.lock().insert("0".to_owned(), address);
-    assert_eq!(nodes[0].list_keys(false).await.unwrap().len(), 1);
+    assert_eq!(nodes[0].keys.list_keys(false).await.unwrap().len(), 1);
     (network, [nodes.remove(0), owner])
 }
 
@@ -68,7 +68,7 @@ async fn start_unknown_owner(
 async fn revocation_reaches_an_owner_that_the_cached_members_lack() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (_network, [node, owner]) = start_unknown_owner(&directory, &tenant).await;
-    node.revoke_tokens(&tenant, None).await.unwrap();
+    node.tenants.revoke_tokens(&tenant, None).await.unwrap();
     let result = read_with_token(&owner, &tenant).await;
     assert_eq!(result, Err(ErrorKind::TokenRejected));
 }
@@ -77,18 +77,18 @@ async fn revocation_reaches_an_owner_that_the_cached_members_lack() {
 async fn key_reload_reaches_a_server_that_the_cached_members_lack() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (_network, [node, _owner]) = start_unknown_owner(&directory, &tenant).await;
-    assert_eq!(node.list_keys(true).await.unwrap().len(), 2);
+    assert_eq!(node.keys.list_keys(true).await.unwrap().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (network, nodes) = start_cluster(directory.path(), 4).await;
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     let response = execute_sql(&nodes[0], &tenant, "CREATE TABLE t (a)").await;
     response.unwrap();
     tokio::time::sleep(Duration::from_secs(10)).await;
-    let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let status = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
     let group = [status.owner, status.standby, status.witness];
     let is_outside = |index: &usize| !group.contains(&Some(index.to_string()));
     let reader_index = (0..nodes.len()).find(is_outside).unwrap();
@@ -97,7 +97,7 @@ async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
     // Calls to the reader now fail at once, and not after a timeout.
     network.nodes.lock().remove(&reader_index.to_string());
     read_with_token(reader, &tenant).await.unwrap();
-    other.revoke_tokens(&tenant, None).await.unwrap();
+    other.tenants.revoke_tokens(&tenant, None).await.unwrap();
     let result = read_with_token(reader, &tenant).await;
     assert_eq!(result, Err(ErrorKind::TokenRejected));
 }
@@ -107,7 +107,7 @@ async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (_network, nodes) = start_cluster(directory.path(), 1).await;
     let node = &nodes[0];
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     let lock_request = PipelineRequest {
         baton: None,
         requests: vec![StreamRequest::Sequence("BEGIN IMMEDIATE".into())],
@@ -116,7 +116,7 @@ async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
     (node.execute(&tenant, lock_request, Access::ReadWrite).await).unwrap();
     let revoke = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        node.revoke_tokens(&tenant, None).await.unwrap();
+        node.tenants.revoke_tokens(&tenant, None).await.unwrap();
     };
     let (result, ()) = tokio::join!(
         execute_with_token(node, &tenant, "CREATE TABLE t (a)"),
@@ -131,7 +131,7 @@ async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
 async fn close_with_a_revoked_token_is_refused_but_frees_its_stream() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (_network, nodes) = start_cluster(directory.path(), 1).await;
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     let send_request = async |baton: &Option<String>, request, grant: Grant| {
         let (baton, requests) = (baton.clone(), vec![request]);
         let response = nodes[0].execute(&tenant, PipelineRequest { baton, requests }, grant);
@@ -142,7 +142,7 @@ async fn close_with_a_revoked_token_is_refused_but_frees_its_stream() {
     let valid_grant = Grant::from(Access::ReadWrite);
     let create_table = StreamRequest::Sequence("CREATE TEMP TABLE t (a)".into());
     let baton = (send_request(&None, create_table, TOKEN_GRANT).await).unwrap();
-    nodes[0].revoke_tokens(&tenant, None).await.unwrap();
+    nodes[0].tenants.revoke_tokens(&tenant, None).await.unwrap();
 
     // After any other refused request, the client can continue the stream with a new token.
     let query = StreamRequest::Sequence("SELECT * FROM t".into());
@@ -189,7 +189,7 @@ async fn server_that_is_cut_off_from_its_peers_keeps_its_record() {
 async fn revocation_outlasts_the_manifest_of_a_reader_without_a_record() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (network, nodes) = start_cluster(directory.path(), 2).await;
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     network.silent_ids.lock().insert("1".to_owned());
     // Any server answers for a tenant without an owner. This one neither becomes that nor registers.
     network.stores.lock()["1"]
@@ -202,7 +202,7 @@ async fn revocation_outlasts_the_manifest_of_a_reader_without_a_record() {
     store.delete(&keys, Priority::Commit).await.unwrap();
     let read = || execute_with_token(&nodes[1], &tenant, "SELECT 1");
     read().await.unwrap();
-    nodes[0].revoke_tokens(&tenant, None).await.unwrap();
+    nodes[0].tenants.revoke_tokens(&tenant, None).await.unwrap();
     assert_eq!(read().await, Err(ErrorKind::TokenRejected));
 }
 
@@ -256,6 +256,6 @@ async fn key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack(
     let node = start_node("0", Some(address)).await.unwrap();
     let _peer = start_node("1", None).await.unwrap();
     key.0.store(2, Relaxed);
-    let error = node.reload_keys().await.unwrap_err();
+    let error = node.keys.reload_keys().await.unwrap_err();
     assert!(error.message.contains("no key that server 1"), "{error}");
 }

@@ -32,7 +32,11 @@ impl Fixture {
     }
 
     async fn get_owner_and_standby(&self) -> [String; 2] {
-        let status = self.nodes[0].get_tenant_status(&self.tenant).await.unwrap();
+        let status = self.nodes[0]
+            .status
+            .get_tenant_status(&self.tenant)
+            .await
+            .unwrap();
         [status.owner.unwrap(), status.standby.unwrap()]
     }
 
@@ -175,7 +179,7 @@ async fn server_that_is_cut_off_does_not_empty_the_membership() {
     sleep(Duration::from_secs(16 * 60)).await;
     for _ in 0..30 {
         // Besides that server, two members can be waiting to register again.
-        let member_count = nodes[1].list_nodes().await.unwrap().len();
+        let member_count = nodes[1].servers.list_nodes().await.unwrap().len();
         assert!(member_count >= SERVER_COUNT - 3, "{member_count} members");
         sleep(Duration::from_secs(1)).await;
     }
@@ -221,7 +225,12 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     let node = fixture.get_node(&owner);
     let baton =
         execute_on_stream(node, &fixture.tenant, None, "CREATE TEMP TABLE marker (id)").await;
-    let epoch = node.get_tenant_status(&fixture.tenant).await.unwrap().epoch;
+    let epoch = node
+        .status
+        .get_tenant_status(&fixture.tenant)
+        .await
+        .unwrap()
+        .epoch;
     // What the standby sends to the store in the partition arrives after it.
     let store = fixture.network.stores.lock()[&standby].clone();
     store
@@ -238,7 +247,11 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
         "INSERT INTO item SELECT count(*) FROM marker",
     )
     .await;
-    let status = node.get_tenant_status(&fixture.tenant).await.unwrap();
+    let status = node
+        .status
+        .get_tenant_status(&fixture.tenant)
+        .await
+        .unwrap();
     assert_eq!(status.owner, Some(owner));
     assert!(
         status.epoch <= epoch + 2,
@@ -252,13 +265,13 @@ async fn drain_waits_for_peers_that_were_silent_until_just_now() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 2).await;
     network.silent_ids.lock().insert("1".to_owned());
-    let error = nodes[0].drain_node("0").await.unwrap_err();
+    let error = nodes[0].servers.drain_node("0").await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidRequest);
     let end_partition = async {
         sleep(Duration::from_millis(200)).await;
         network.silent_ids.lock().clear();
     };
-    tokio::join!(nodes[0].drain_node("0"), end_partition)
+    tokio::join!(nodes[0].servers.drain_node("0"), end_partition)
         .0
         .unwrap();
 }
@@ -297,6 +310,7 @@ async fn candidate_whose_seal_loses_to_a_group_change_tries_again_at_once() {
         sleep(Duration::from_secs(1)).await;
         let operation = Operation::SetDurability(Durability::Replicated);
         owner
+            .tenants
             .run_operation(&fixture.tenant, operation)
             .await
             .unwrap();
@@ -458,14 +472,18 @@ async fn write_with_slow_group(
 const SHORT_REPLY_DELAY: Duration = Duration::from_millis(200);
 
 async fn drain_owner(owner: &Node, _: &TenantName, owner_id: &str) {
-    owner.drain_node(owner_id).await.unwrap();
+    owner.servers.drain_node(owner_id).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
 async fn large_response_of_a_slow_owner_survives_a_level_change() {
     let result = write_during_change(SHORT_REPLY_DELAY, async |owner, tenant, _| {
         let operation = Operation::SetDurability(Durability::Replicated);
-        owner.run_operation(tenant, operation).await.unwrap();
+        owner
+            .tenants
+            .run_operation(tenant, operation)
+            .await
+            .unwrap();
     });
     assert!(result.await.unwrap().contains(&"00".repeat(10000)));
 }

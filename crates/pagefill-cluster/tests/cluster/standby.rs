@@ -32,7 +32,7 @@ impl Fixture {
         for sql in ["DELETE FROM item WHERE id = 1", HOT_READ] {
             execute_sql(&nodes[0], tenant, sql).await.unwrap();
         }
-        let snapshot = nodes[0].run_operation(tenant, Operation::Snapshot);
+        let snapshot = nodes[0].tenants.run_operation(tenant, Operation::Snapshot);
         snapshot.await.unwrap();
         fixture
     }
@@ -45,7 +45,7 @@ impl Fixture {
     }
 
     async fn get_status(&self) -> TenantStatus {
-        let status = self.get_live_node().get_tenant_status(&self.tenant);
+        let status = self.get_live_node().status.get_tenant_status(&self.tenant);
         status.await.unwrap()
     }
 
@@ -124,11 +124,13 @@ async fn paused_fill_needs_no_disk_space() {
     sleep(2 * SETTLING_TIME).await;
     let node = fixture.get_live_node();
     let count_missing_bytes = async || {
-        let nodes = node.list_nodes().await.unwrap();
+        let nodes = node.servers.list_nodes().await.unwrap();
         nodes.iter().map(|node| node.missing_bytes).sum::<u64>()
     };
     assert!(count_missing_bytes().await > 1_000_000);
-    let pause = node.run_operation(&fixture.tenant, Operation::PauseFill);
+    let pause = node
+        .tenants
+        .run_operation(&fixture.tenant, Operation::PauseFill);
     pause.await.unwrap();
     assert_eq!(count_missing_bytes().await, 0);
 }
@@ -141,7 +143,7 @@ async fn standby_stays_until_the_target_of_a_move_has_loaded() {
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     for index in 0..12 {
         let tenant = format!("tenant-{index}").parse().unwrap();
-        nodes[0].create_tenant(&tenant).await.unwrap();
+        nodes[0].tenants.create_tenant(&tenant).await.unwrap();
         execute_sql(&nodes[0], &tenant, SCHEMA[0]).await.unwrap();
     }
     let target = network.start_node(directory.path(), "target", Default::default());
@@ -153,7 +155,7 @@ async fn standby_stays_until_the_target_of_a_move_has_loaded() {
     let mut unprotected_times = BTreeMap::<_, Duration>::new();
     let started_at = Instant::now();
     loop {
-        let entries = nodes[0].list_tenants().await.unwrap();
+        let entries = nodes[0].status.list_tenants().await.unwrap();
         let mut statuses = entries.iter().filter_map(|entry| entry.get_status());
         if statuses.any(|status| status.owner.as_deref() == Some("target")) {
             break;

@@ -24,7 +24,7 @@ async fn count_calls(
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     let (node, tenant): (_, TenantName) = (&nodes[0], "app".parse().unwrap());
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     let execute = async |sql: &str| {
         let response = execute_sql(node, &tenant, sql).await.unwrap();
         assert!(!response.contains("error"), "{sql}: {response}");
@@ -42,7 +42,10 @@ async fn count_calls(
         execute(sql).await;
     }
     for operation in [Operation::Snapshot, Operation::SetDurability(durability)] {
-        node.run_operation(&tenant, operation).await.unwrap();
+        node.tenants
+            .run_operation(&tenant, operation)
+            .await
+            .unwrap();
     }
     sleep(Duration::from_secs(10)).await;
     let (mut ticks, mut random) = (
@@ -99,12 +102,12 @@ async fn deleted_source_of_a_fork_is_swept_rarely_until_the_fork_is_deleted() {
     let store = Store::from_object_store(network.bucket.clone(), Default::default());
     let [source, fork] = ["app", "fork"].map(|name| name.parse::<TenantName>().unwrap());
     let node = &nodes[0];
-    node.set_retention(Duration::ZERO).await.unwrap();
-    node.create_tenant(&source).await.unwrap();
+    node.settings.set_retention(Duration::ZERO).await.unwrap();
+    node.tenants.create_tenant(&source).await.unwrap();
     fork_tenant(&store, &source, &fork, RestoreTarget::Latest)
         .await
         .unwrap();
-    node.delete_tenant(&source).await.unwrap();
+    node.tenants.delete_tenant(&source).await.unwrap();
     sleep(Duration::from_secs(600)).await;
     counts.0.lock().clear();
     sleep(Duration::from_secs(600)).await;
@@ -113,7 +116,7 @@ async fn deleted_source_of_a_fork_is_swept_rarely_until_the_fork_is_deleted() {
     assert!(listing_count <= 2, "{:?}", counts.0.lock());
 
     assert_eq!(list_deleted_tenants(&store).await.unwrap(), [source]);
-    node.delete_tenant(&fork).await.unwrap();
+    node.tenants.delete_tenant(&fork).await.unwrap();
     sleep(Duration::from_secs(360)).await;
     assert_eq!(list_deleted_tenants(&store).await.unwrap(), []);
 }

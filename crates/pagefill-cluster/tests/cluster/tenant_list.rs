@@ -14,7 +14,7 @@ use crate::{
 
 /// Returns each entry's name, state, owner and durability, as the admin API encodes them.
 async fn list_entries(node: &Node) -> Value {
-    let encoded = serde_json::to_string(&node.list_tenants().await.unwrap()).unwrap();
+    let encoded = serde_json::to_string(&node.status.list_tenants().await.unwrap()).unwrap();
     let decoded: Vec<TenantListEntry> = serde_json::from_str(&encoded).unwrap();
     assert_eq!(serde_json::to_string(&decoded).unwrap(), encoded);
     let select_fields = |entry: Value| {
@@ -34,7 +34,7 @@ async fn each_side_of_a_partition_describes_only_its_own_tenants() {
     let [owner, _, witness] = cluster.get_group(0).await;
     let (node, tenant) = (cluster.get_node(witness), "other".parse().unwrap());
     cluster.isolate_server(witness);
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     (execute_sql(node, &tenant, "CREATE TABLE item (body)").await).unwrap();
     let entry = json!(["app", "complete", owner.to_string(), "bucket"]);
     let expected = json!([entry, create_unreported_entry("other")]);

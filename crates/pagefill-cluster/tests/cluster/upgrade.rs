@@ -60,11 +60,17 @@ async fn write_version_rises_after_the_last_upgrade_and_no_request_fails() {
         .map(|index| format!("t{index}").parse().unwrap())
         .collect();
     for tenant in &tenants {
-        nodes[0].create_tenant(tenant).await.unwrap();
+        nodes[0].tenants.create_tenant(tenant).await.unwrap();
     }
     let (nodes, stopping) = (Mutex::new(nodes), CancellationToken::new());
-    let list_write_versions =
-        || BTreeSet::from_iter(nodes.lock().iter().map(|node| node.get_write_version()));
+    let list_write_versions = || {
+        BTreeSet::from_iter(
+            nodes
+                .lock()
+                .iter()
+                .map(|node| node.versions.get_write_version()),
+        )
+    };
     let restart = async |index: usize, id: &str, versions| {
         let node = nodes.lock().remove(index);
         node.shut_down().await;
@@ -106,7 +112,15 @@ async fn write_version_rises_after_the_last_upgrade_and_no_request_fails() {
             Some(StartError::Version(VersionError::TooNew { .. }))
         ));
         let node = nodes.lock()[0].clone();
-        assert_eq!(node.get_version_status().await.unwrap().nodes.len(), 4);
+        assert_eq!(
+            node.versions
+                .get_version_status()
+                .await
+                .unwrap()
+                .nodes
+                .len(),
+            4
+        );
         stopping.cancel();
     };
     let writers = tenants
@@ -135,7 +149,7 @@ async fn old_server_that_joins_during_a_raise_is_refused_or_prevents_it() {
         sleep(Duration::from_millis(delay_ms)).await;
         let old = network.start_node(directory.path(), "old", OLD).await;
         sleep(SETTLING_TIME).await;
-        outcomes.insert((old.is_ok(), new.get_write_version()));
+        outcomes.insert((old.is_ok(), new.versions.get_write_version()));
         for node in old.iter().chain([&new]) {
             node.shut_down().await;
         }
@@ -151,13 +165,17 @@ async fn read_probe_is_not_sent_to_a_peer_of_version_2() {
     let directory = tempfile::tempdir().unwrap();
     let (network, mut nodes) = start_cluster(directory.path(), 1).await;
     let (owner, tenant) = (nodes[0].clone(), "app".parse().unwrap());
-    owner.create_tenant(&tenant).await.unwrap();
+    owner.tenants.create_tenant(&tenant).await.unwrap();
     (execute_sql(&owner, &tenant, "CREATE TABLE item (body)").await).unwrap();
     for id in ["1", "2"] {
         nodes.push(network.start_node(directory.path(), id, OLD).await.unwrap());
     }
     let operation = Operation::SetDurability(Durability::Replicated);
-    owner.run_operation(&tenant, operation).await.unwrap();
+    owner
+        .tenants
+        .run_operation(&tenant, operation)
+        .await
+        .unwrap();
     sleep(SETTLING_TIME).await;
     network.stores.lock()["0"].config_mut(|config| config.wait_list_per_call = 100 * SETTLING_TIME);
     tokio::spawn(async move { owner.shut_down().await });
@@ -168,6 +186,6 @@ async fn read_probe_is_not_sent_to_a_peer_of_version_2() {
         [PROBE_WRITE, PROBE_PREFIX_READS].map(was_sent),
         [true, false]
     );
-    let status = nodes[1].get_tenant_status(&tenant).await.unwrap();
+    let status = nodes[1].status.get_tenant_status(&tenant).await.unwrap();
     assert_ne!(status.owner.unwrap(), "0");
 }

@@ -16,7 +16,7 @@ async fn counts_older_than_a_minute_outlive_their_server() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 3).await;
     let tenant = "app".parse().unwrap();
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     for sql in ["CREATE TABLE item (x)", "INSERT INTO item VALUES (1), (2)"] {
         execute_sql(&nodes[0], &tenant, sql).await.unwrap();
     }
@@ -36,14 +36,18 @@ async fn counts_older_than_a_minute_outlive_their_server() {
         .unwrap_err();
     assert_eq!(error.kind, ErrorKind::StreamExpired, "{error}");
     sleep(Duration::from_secs(61)).await;
-    let status = nodes[0].get_tenant_status(&tenant).await.unwrap();
+    let status = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
     let owner = status.owner.unwrap();
     let survivor = &nodes[(owner.parse::<usize>().unwrap() + 1) % 3];
     network.silent_ids.lock().insert(owner.clone());
 
     // The silent owner could still commit, so the quota is reported as enforced only after a takeover.
-    survivor.set_size_quota(&tenant, Some(1)).await.unwrap();
-    let status = survivor.get_tenant_status(&tenant).await.unwrap();
+    survivor
+        .tenants
+        .set_size_quota(&tenant, Some(1))
+        .await
+        .unwrap();
+    let status = survivor.status.get_tenant_status(&tenant).await.unwrap();
     assert!(status.owner.is_some_and(|successor| successor != owner));
     let response = execute_sql(survivor, &tenant, "CREATE TABLE other (x)").await;
     assert!(response.unwrap().contains("size quota of 1 bytes"));
@@ -54,7 +58,7 @@ async fn counts_older_than_a_minute_outlive_their_server() {
         order: UsageOrder::Cpu,
         limit: 1,
     };
-    let report = survivor.query_usage(query).await.unwrap();
+    let report = survivor.usage.query_usage(query).await.unwrap();
     assert_eq!(report.unreported_servers, [owner]);
     let usage = &report.tenants[0];
     assert_eq!((usage.request_count, usage.written_row_count), (5, 2));
@@ -66,7 +70,7 @@ async fn cursor_or_dump_of_several_chunks_counts_as_one_request_with_its_rows() 
     let directory = tempfile::tempdir().unwrap();
     let (_network, nodes) = start_cluster(directory.path(), 3).await;
     let tenant = "app".parse().unwrap();
-    nodes[0].create_tenant(&tenant).await.unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
     let sql = "CREATE TABLE item AS SELECT zeroblob(900000) FROM (VALUES (1), (2), (3))";
     execute_sql(&nodes[0], &tenant, sql).await.unwrap();
     let read_counts = async || {
@@ -76,7 +80,7 @@ async fn cursor_or_dump_of_several_chunks_counts_as_one_request_with_its_rows() 
             order: UsageOrder::Cpu,
             limit: 1,
         };
-        let usage = &nodes[0].query_usage(query).await.unwrap().tenants[0];
+        let usage = &nodes[0].usage.query_usage(query).await.unwrap().tenants[0];
         (usage.request_count, usage.read_row_count)
     };
     let batch = json!({"steps": [{"stmt": {"sql": "SELECT * FROM item"}}]});
@@ -138,7 +142,7 @@ async fn rows_count_once_if_the_tenant_has_no_owner() {
             order: UsageOrder::Cpu,
             limit: 1,
         };
-        let report = nodes[0].query_usage(query).await.unwrap();
+        let report = nodes[0].usage.query_usage(query).await.unwrap();
         assert_eq!(report.tenants[0].read_row_count, 3, "{name}");
     }
 }
@@ -148,10 +152,10 @@ async fn list_and_usage_keep_a_recreated_tenant_after_a_late_delete() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 1).await;
     let (node, tenant) = (&nodes[0], "app".parse().unwrap());
-    node.create_tenant(&tenant).await.unwrap();
-    node.delete_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
+    node.tenants.delete_tenant(&tenant).await.unwrap();
     sleep(Duration::from_secs(30)).await;
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     // The DELETE of the first tenant's entry arrives again.
     let store = Store::from_object_store(network.bucket.clone(), Default::default());
     let keys = ["tenants/app".to_owned()];
@@ -162,6 +166,6 @@ async fn list_and_usage_keep_a_recreated_tenant_after_a_late_delete() {
         order: UsageOrder::Cpu,
         limit: 1,
     };
-    assert_eq!(node.query_usage(query).await.unwrap().tenant_count, 1);
-    assert_eq!(node.list_tenants().await.unwrap().len(), 1);
+    assert_eq!(node.usage.query_usage(query).await.unwrap().tenant_count, 1);
+    assert_eq!(node.status.list_tenants().await.unwrap().len(), 1);
 }

@@ -24,9 +24,9 @@ impl Fixture {
         let fixture = Self::start_with_tenant(3, &["CREATE TABLE item (body)"]).await;
         let (node, tenant) = (&fixture.nodes[0], &fixture.tenant);
         let operation = Operation::SetDurability(Durability::Replicated);
-        node.run_operation(tenant, operation).await.unwrap();
+        node.tenants.run_operation(tenant, operation).await.unwrap();
         sleep(Duration::from_secs(15)).await;
-        let status = node.get_tenant_status(tenant).await.unwrap();
+        let status = node.status.get_tenant_status(tenant).await.unwrap();
         assert!(status.is_replicating);
         for store in fixture.network.stores.lock().values() {
             store.config_mut(|config| config.wait_put_per_call = 10 * BACKLOG_AGE);

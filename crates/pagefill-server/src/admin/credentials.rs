@@ -24,22 +24,26 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
 }
 
 async fn list_keys(request: AdminRequest) -> JsonResult<Vec<KeyStatus>> {
-    Ok(Json(request.node.list_keys(false).await?))
+    Ok(Json(request.node.keys.list_keys(false).await?))
 }
 
 async fn reload_keys(request: AdminRequest) -> JsonResult<Vec<KeyStatus>> {
-    Ok(Json(request.node.list_keys(true).await?))
+    Ok(Json(request.node.keys.list_keys(true).await?))
 }
 
 async fn revoke_tokens(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<Revocation>,
 ) -> JsonResult<Revocation> {
-    let issued_before_ms = Some(node.revoke_tokens(&tenant, body.issued_before_ms).await?);
+    let issued_before_ms = Some(
+        node.tenants
+            .revoke_tokens(&tenant, body.issued_before_ms)
+            .await?,
+    );
     tracing::info!(%tenant, issued_before_ms, "revoked tokens");
     Ok(Json(Revocation { issued_before_ms }))
 }
 
 async fn get_versions(request: AdminRequest) -> JsonResult<VersionStatus> {
-    Ok(Json(request.node.get_version_status().await?))
+    Ok(Json(request.node.versions.get_version_status().await?))
 }

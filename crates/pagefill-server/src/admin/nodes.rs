@@ -18,14 +18,14 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
 }
 
 async fn list_nodes(request: AdminRequest) -> JsonResult<Vec<NodeStatus>> {
-    Ok(Json(request.node.list_nodes().await?))
+    Ok(Json(request.node.servers.list_nodes().await?))
 }
 
 async fn drain_node(
     Path(node_id): Path<String>,
     request: AdminRequest,
 ) -> Result<StatusCode, ApiError> {
-    request.node.drain_node(&node_id).await?;
+    request.node.servers.drain_node(&node_id).await?;
     tracing::info!(node_id, "drained server");
     Ok(StatusCode::NO_CONTENT)
 }

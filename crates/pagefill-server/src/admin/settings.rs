@@ -26,7 +26,7 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
 }
 
 async fn read_settings(node: &Node) -> JsonResult<Value> {
-    let settings = node.read_settings().await?;
+    let settings = node.settings.read_settings().await?;
     let format_duration = |ms| humantime::format_duration(Duration::from_millis(ms)).to_string();
     Ok(Json(json!({
         "retention": settings.retention_ms.map(format_duration),
@@ -39,7 +39,7 @@ async fn change_settings(request: AdminRequest<SettingsChange>) -> JsonResult<Va
     let duration = humantime::parse_duration(&retention).map_err(|error| {
         ApiError::invalid_request(format!("invalid retention {retention:?}: {error}"))
     })?;
-    node.set_retention(duration).await?;
+    node.settings.set_retention(duration).await?;
     tracing::info!(retention, "changed the retention");
     read_settings(&node).await
 }

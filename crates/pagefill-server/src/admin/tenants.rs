@@ -50,7 +50,7 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
 }
 
 async fn list_tenants(request: AdminRequest) -> Result<Response, ApiError> {
-    Ok(encode_large_json(request.node.list_tenants().await?).await)
+    Ok(encode_large_json(request.node.status.list_tenants().await?).await)
 }
 
 #[derive(Deserialize)]
@@ -71,10 +71,10 @@ async fn get_tenant(
 ) -> Result<Response, ApiError> {
     Ok(match query.field {
         Some(TenantField::Epoch) => {
-            let epoch = node.read_tenant_epoch(&tenant).await?;
+            let epoch = node.status.read_tenant_epoch(&tenant).await?;
             Json(serde_json::json!({"epoch": epoch})).into_response()
         }
-        None => Json(node.get_tenant_status(&tenant).await?).into_response(),
+        None => Json(node.status.get_tenant_status(&tenant).await?).into_response(),
     })
 }
 
@@ -143,7 +143,8 @@ async fn create_tenant(
         }
         None => None,
     };
-    node.create_configured_tenant(&tenant, seed.as_ref(), settings)
+    node.tenants
+        .create_configured_tenant(&tenant, seed.as_ref(), settings)
         .await?;
     tracing::info!(%tenant, ?seed, ?settings, "created tenant");
     Ok(StatusCode::CREATED)
@@ -169,12 +170,14 @@ async fn update_tenant(
         ));
     }
     if let Some(size_quota_bytes) = size_quota {
-        node.set_size_quota(&tenant, size_quota_bytes).await?;
+        node.tenants
+            .set_size_quota(&tenant, size_quota_bytes)
+            .await?;
         tracing::info!(%tenant, size_quota_bytes, "set size quota");
     }
     match durability.map(Operation::SetDurability) {
         Some(operation) => run_operation(&node, &tenant, operation).await,
-        None => Ok(Json(node.get_status_after_change(&tenant).await?)),
+        None => Ok(Json(node.status.get_status_after_change(&tenant).await?)),
     }
 }
 
@@ -182,7 +185,7 @@ async fn delete_tenant(
     TenantPath(tenant): TenantPath,
     request: AdminRequest,
 ) -> Result<StatusCode, ApiError> {
-    request.node.delete_tenant(&tenant).await?;
+    request.node.tenants.delete_tenant(&tenant).await?;
     tracing::info!(%tenant, "deleted tenant");
     Ok(StatusCode::NO_CONTENT)
 }
@@ -192,9 +195,9 @@ async fn run_operation(
     tenant: &TenantName,
     operation: Operation,
 ) -> JsonResult<TenantStatus> {
-    node.run_operation(tenant, operation).await?;
+    node.tenants.run_operation(tenant, operation).await?;
     tracing::info!(%tenant, ?operation, "ran operation");
-    Ok(Json(node.get_status_after_change(tenant).await?))
+    Ok(Json(node.status.get_status_after_change(tenant).await?))
 }
 
 #[derive(Deserialize)]
@@ -207,6 +210,6 @@ async fn accept_data_loss(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<AcceptedLoss>,
 ) -> JsonResult<TenantStatus> {
-    node.accept_data_loss(&tenant, body.epoch).await?;
-    Ok(Json(node.get_status_after_change(&tenant).await?))
+    node.takeovers.accept_data_loss(&tenant, body.epoch).await?;
+    Ok(Json(node.status.get_status_after_change(&tenant).await?))
 }

@@ -90,7 +90,10 @@ async fn list_restore_points(
     }
     let target = resolve_target(&node, query.txid, query.timestamp.map(Value::String))?;
     let target = target.unwrap_or(RestoreTarget::Latest);
-    let listing = node.list_restore_points(&tenant, target, limit).await?;
+    let listing = node
+        .tenants
+        .list_restore_points(&tenant, target, limit)
+        .await?;
     Ok(Json(json!({
         "oldest": listing.oldest.as_ref().map(describe_state),
         "restore_points": Vec::from_iter(listing.states.iter().map(describe_state)),
@@ -112,7 +115,7 @@ async fn restore_tenant(
 ) -> JsonResult<Restoration> {
     let target = resolve_target(&node, body.txid, body.timestamp)?
         .ok_or_else(|| ApiError::invalid_request("the body needs a txid or a timestamp"))?;
-    Ok(Json(node.restore_tenant(&tenant, target).await?))
+    Ok(Json(node.tenants.restore_tenant(&tenant, target).await?))
 }
 
 #[derive(Deserialize)]
@@ -125,7 +128,7 @@ async fn undelete_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<UndeleteRequest>,
 ) -> JsonResult<Value> {
-    let txid = node.undelete_tenant(&tenant, body.epoch).await?;
+    let txid = node.tenants.undelete_tenant(&tenant, body.epoch).await?;
     tracing::info!(%tenant, %txid, "undeleted tenant");
     Ok(Json(json!({"txid": txid})))
 }
@@ -134,7 +137,7 @@ async fn purge_tenant(
     TenantPath(tenant): TenantPath,
     request: AdminRequest,
 ) -> Result<StatusCode, ApiError> {
-    request.node.purge_tenant(&tenant).await?;
+    request.node.tenants.purge_tenant(&tenant).await?;
     tracing::info!(%tenant, "purged tenant");
     Ok(StatusCode::NO_CONTENT)
 }

@@ -56,6 +56,6 @@ async fn get_usage(request: AdminRequest<NoFields, UsageParameters>) -> Result<R
         order: parameters.sort,
         limit: parameters.limit.unwrap_or(usize::MAX),
     };
-    let report = node.query_usage(query).await?;
+    let report = node.usage.query_usage(query).await?;
     Ok(encode_large_json(report).await)
 }

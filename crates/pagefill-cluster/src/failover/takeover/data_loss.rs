@@ -12,14 +12,15 @@ use pagefill_storage::StorageError;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::TakeoverCause;
 use crate::{
-    ErrorKind, Lane, Node, RequestError,
+    error::{ErrorKind, RequestError},
+    failover::takeover::{TakeoverCause, Takeovers},
     message::{
-        Route,
+        route::Route,
         wire::{Message, Rejection},
     },
     replication::replica::Replica,
+    transport::Lane,
 };
 
 /// A running server lists and deletes a notice within this, even if each request takes it 2 s.
@@ -47,7 +48,7 @@ impl Replica {
     }
 }
 
-impl Node {
+impl Takeovers {
     /// Opens a replicated tenant even if that loses the commits which are not in the bucket.
     /// With `expected_epoch`, it gives up those of no other epoch.
     pub async fn accept_data_loss(
@@ -55,13 +56,16 @@ impl Node {
         tenant: &TenantName,
         expected_epoch: Option<Epoch>,
     ) -> Result<(), RequestError> {
-        if !self.is_ready() {
+        if !self.process.is_ready() {
             return Err(ErrorKind::Unavailable.with_message(format!(
                 "server {} is draining or lacks the object store; send the command to another",
-                self.identity.id
+                self.process.identity.id
             )));
         }
-        let replica = self.open_replica(tenant, Priority::Urgent).await?;
+        let replica = self
+            .replication
+            .open_replica(tenant, Priority::Urgent)
+            .await?;
         replica.probe_log().await?;
         if expected_epoch.is_none_or(|epoch| epoch == replica.log.get_position().epoch) {
             // Closing the replica as idle would end the takeover, and forget the operator's consent.
@@ -76,9 +80,9 @@ impl Node {
                 never = keep_replica_open => never,
                 route = self.acquire_with_loss(&replica) => route?,
             };
-            self.learn_route(tenant, route);
+            self.routes.learn_route(tenant, route);
         }
-        self.request_owner(tenant, None, false).await
+        self.router.request_owner(tenant, None, false).await
     }
 
     /// Takes over. The head's epoch ends with the longest log that is left, once every silent
@@ -114,9 +118,11 @@ impl Node {
         tenant: &TenantName,
         route: &Route,
     ) -> Result<Vec<MemberId>, RequestError> {
-        let listing = (self.peers.registry.read_records().await).map_err(StorageError::from)?;
+        let listing = (self.registry.read_records().await).map_err(StorageError::from)?;
         let find_silent = async |member| {
-            let answer = self.request_donation(tenant, route.position.epoch, member);
+            let answer = self
+                .replication
+                .request_donation(tenant, route.position.epoch, member);
             let answer = timeout(DONATION_TIMEOUT, answer).await.ok().flatten();
             answer.is_none().then_some(member)
         };
@@ -128,7 +134,10 @@ impl Node {
             .chain(silent_members.iter().copied())
             .collect();
         let processes = Vec::from_iter(processes);
-        let mut running_ids = (self.probe_notices(&processes, RUNNING_PROBE_TIMEOUT).await)
+        let mut running_ids = (self
+            .peers
+            .probe_notices(&processes, RUNNING_PROBE_TIMEOUT)
+            .await)
             .map_err(StorageError::from)?;
         // A server that is still reading its log takes no notices yet.
         let find_answering = async |process: &&NodeIdentity| {
@@ -144,7 +153,7 @@ impl Node {
                  server {} for their write-ahead logs; restore the network between them, restart one that \
                  could not read its log, or stop them",
                 Vec::from_iter(running_ids).join(", "),
-                self.identity.id
+                self.process.identity.id
             )));
         }
         let get_member_id = |member: &NodeIdentity| MemberId(member.incarnation);

@@ -17,9 +17,9 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
-    Lane,
     message::wire::{Message, Response},
-    peers::{PING_TIMEOUT, Peers},
+    peers::Peers,
+    transport::{Lane, PING_TIMEOUT},
 };
 
 /// A poll without a challenge ends after this. It is shorter than `PING_TIMEOUT`.

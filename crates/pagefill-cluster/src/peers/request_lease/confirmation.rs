@@ -16,32 +16,28 @@ use std::{
 
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
-use super::{LEASE_DURATION, LeaseState, LeaseTable, RENEWAL_INTERVAL, RequestLease};
 use crate::{
-    ErrorKind, Lane, RequestError,
-    message::wire::{Message, Rejection, Response},
-    peers::Peers,
-    replication::owner::{DURABILITY_TIMEOUT, Owner},
+    message::wire::{Message, Rejection, Response, ReturnPath},
+    peers::{
+        Peers,
+        request_lease::{LEASE_DURATION, LeaseState, LeaseTable, RENEWAL_INTERVAL, RequestLease},
+    },
+    transport::Lane,
 };
 
 const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A router whose ping has not succeeded in this time also gets a challenge.
 const CHALLENGE_DELAY: Duration = Duration::from_millis(3);
 
-/// How the receiver of a request reaches the server to which the client sent it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct ReturnPath {
-    router: NodeIdentity,
-    relay: Option<NodeIdentity>,
-}
-
 impl ReturnPath {
     /// `received_probe` is that of the lease which `sender` relays for another server.
-    pub fn new(sender: &NodeIdentity, received_probe: Option<&RouterProbe>) -> Self {
+    pub(super) fn new(sender: &NodeIdentity, received_probe: Option<&RouterProbe>) -> Self {
         Self {
             router: (received_probe.map_or(sender, |probe| &probe.path.router)).clone(),
             relay: received_probe.map(|_| sender.clone()),
@@ -194,6 +190,8 @@ pub(crate) struct ForwardedWrites {
     /// By registration index. The token is cancelled when the run has finished.
     entries: Mutex<BTreeMap<u64, (Arc<RequestLease>, CancellationToken)>>,
     registration_count: AtomicU64,
+    /// The lease of the running request that has begun to commit.
+    pub committing_lease: watch::Sender<Option<Arc<RequestLease>>>,
 }
 
 /// Removes the entry with this index when it is dropped. A lease without a return path has none.
@@ -205,6 +203,32 @@ impl ForwardedWrites {
         lease.state.send_modify(|state| state.run_count += 1);
         (self.entries.lock()).insert(index, (lease.clone(), CancellationToken::new()));
         WriteRegistration(self, Some(index))
+    }
+
+    /// Lets a request commit until the result is dropped. The caller has suspended the peers' reads.
+    /// Returns `None` if `lease` ends or `stepped_down` is cancelled before the router is confirmed.
+    /// If `is_in_stream`, a retry cannot run the request, so an ended lease gets time for a renewal.
+    pub async fn register_write(
+        &self,
+        peers: &Peers,
+        lease: &Arc<RequestLease>,
+        is_in_stream: bool,
+        stepped_down: &CancellationToken,
+    ) -> Option<WriteRegistration<'_>> {
+        if lease.get_probe().is_none() {
+            return Some(WriteRegistration(self, None));
+        }
+        let register = async {
+            while lease.is_valid() || (is_in_stream && lease.wait_until_valid().await) {
+                let registration = self.insert_lease(lease);
+                let check = RouterCheck::new(lease, peers.leases.read_time())?;
+                if check.confirm_router(peers).await && lease.is_valid() {
+                    return Some(registration);
+                }
+            }
+            None
+        };
+        stepped_down.run_until_cancelled(register).await?
     }
 }
 
@@ -223,49 +247,11 @@ impl Drop for WriteRegistration<'_> {
     }
 }
 
-impl Owner {
-    /// Lets a request commit until the result is dropped. The caller has suspended the peers' reads.
-    /// Returns `None` if `lease` ends or this owner steps down before the router is confirmed.
-    /// If `is_in_stream`, a retry cannot run the request, so an ended lease gets time for a renewal.
-    pub async fn register_write(
-        &self,
-        peers: &Peers,
-        lease: &Arc<RequestLease>,
-        is_in_stream: bool,
-    ) -> Option<WriteRegistration<'_>> {
-        if lease.get_probe().is_none() {
-            return Some(WriteRegistration(&self.forwarded_writes, None));
-        }
-        let register = async {
-            while lease.is_valid() || (is_in_stream && lease.wait_until_valid().await) {
-                let registration = self.forwarded_writes.insert_lease(lease);
-                let check = RouterCheck::new(lease, peers.leases.read_time())?;
-                if check.confirm_router(peers).await && lease.is_valid() {
-                    return Some(registration);
-                }
-            }
-            None
-        };
-        self.stepped_down.run_until_cancelled(register).await?
-    }
-
-    /// Returns once no write that lost its router or its lease before this call can commit anything
-    /// more, or this owner has stepped down.
-    pub async fn settle_writes(&self, peers: &Peers) -> Result<(), RequestError> {
-        let revoked_leases = self.revoke_unconfirmed_leases(peers).await;
-        let wait = self.wait_for_abandoned_writer(&revoked_leases);
-        let wait = self.stepped_down.run_until_cancelled(wait);
-        timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
-            ErrorKind::Unavailable.with_message(format!(
-                "a request whose client has left has committed, and is still running after {DURABILITY_TIMEOUT:?}"
-            ))
-        })
-    }
-
+impl ForwardedWrites {
     /// Waits for a request that has committed and outlived its lease. It runs to its end, so that it
     /// is applied as a whole, and its client may already be reading to learn its outcome.
     /// A renewal that its router grants after this call also ends the wait.
-    async fn wait_for_abandoned_writer(&self, revoked_leases: &[Arc<RequestLease>]) {
+    pub async fn wait_for_abandoned_writer(&self, revoked_leases: &[Arc<RequestLease>]) {
         let mut committing_lease = self.committing_lease.subscribe();
         // Another request may have cleared a revocation, on a proof that is too old for this one.
         let is_abandoned = |lease: &Arc<RequestLease>| {
@@ -293,9 +279,13 @@ impl Owner {
 
     /// Returns once no write whose router died before this call can begin to commit, or this owner
     /// has stepped down. The result holds the leases that the call has revoked.
-    async fn revoke_unconfirmed_leases(&self, peers: &Peers) -> Vec<Arc<RequestLease>> {
+    pub async fn revoke_unconfirmed_leases(
+        &self,
+        peers: &Peers,
+        stepped_down: &CancellationToken,
+    ) -> Vec<Arc<RequestLease>> {
         let mut revoked_leases = Vec::new();
-        let entries = Vec::from_iter(self.forwarded_writes.entries.lock().values().cloned());
+        let entries = Vec::from_iter(self.entries.lock().values().cloned());
         if entries.is_empty() {
             return revoked_leases;
         }
@@ -310,7 +300,7 @@ impl Owner {
                     (check.lease.state).send_modify(|state| state.is_revoked = state.run_count > 0);
                     revoked_leases.push(check.lease.clone());
                 },
-                () = self.stepped_down.cancelled() => break,
+                () = stepped_down.cancelled() => break,
             }
         }
         revoked_leases

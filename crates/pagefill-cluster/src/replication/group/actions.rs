@@ -4,20 +4,26 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Successor, TenantName};
-use pagefill_protocol::{Action, Event, MemberId};
-use pagefill_storage::{Layer, LogHead};
+use pagefill_protocol::{Action, Event, MemberId, Now};
+use pagefill_storage::{Layer, Log, LogHead, Notice, TenantBucket};
+use pagefill_store::Priority;
 use pagefill_volume::DecodedChanges;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{ConfirmationError, GroupDriver, GroupReply, GroupRequest, LogEntry, Payload, State};
 use crate::{
-    Node,
-    message::{Reply, TenantRequest},
+    error::ErrorKind,
+    message::{GroupReply, GroupRequest, LogEntry, Payload, Reply, TenantRequest},
     peers::failure_detector::FAILURE_TIMEOUT,
-    replication::replica::Replica,
+    replication::{
+        Replication,
+        group::{ConfirmationError, GroupDriver, State},
+        replica::Replica,
+    },
 };
 
-impl Node {
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+impl Replication {
     /// Sends `request` to `member`. If it is a fence and `member` has restarted, asks for its log instead.
     async fn call_member(
         self: Arc<Self>,
@@ -30,7 +36,8 @@ impl Node {
             matches!(request, GroupRequest::Fence { .. }),
         );
         if self.peers.get_silence(&member) < FAILURE_TIMEOUT {
-            let request = TenantRequest::Group(MemberId(self.identity.incarnation), request);
+            let request =
+                TenantRequest::Group(MemberId(self.process.identity.incarnation), request);
             if let Ok(Reply::Group(reply)) = self
                 .peers
                 .call_live(&member, request.address(&tenant))
@@ -48,7 +55,7 @@ impl Node {
 
     /// Asks the later processes of the server of `member` for the entries that it logged in `epoch`.
     /// Returns `None` if none answers. The record of a dead process may be listed beside the running one's.
-    pub(crate) async fn request_donation(
+    pub async fn request_donation(
         &self,
         tenant: &TenantName,
         epoch: Epoch,
@@ -59,7 +66,7 @@ impl Node {
             member: MemberId(member.incarnation),
         }
         .address(tenant);
-        let members = self.get_members();
+        let members = self.registry.get_members();
         let mut calls: FuturesUnordered<_> = (members.iter())
             .filter(|other| other.id == member.id && *other != member)
             .map(|other| self.peers.call_live(other, request.clone()))
@@ -73,6 +80,59 @@ impl Node {
             }
         }
         answer
+    }
+
+    /// `members` are those of the tenant's groups. A peer's version is known once it has replied.
+    fn read_clock(&self, members: &[NodeIdentity]) -> Now {
+        Now {
+            // Read first, so that a pause in between cannot make an expired lease look live.
+            time: self.process.started_at.elapsed(),
+            has_bucket_lease: self.process.bucket_lease.is_live(),
+            may_have_old_peers: (members.iter()).any(|member| self.peers.get_version(member) < 3),
+        }
+    }
+
+    /// Returns once a revocation of the part of `member` in `epoch` is in the bucket.
+    async fn revoke_member(&self, tenant: &TenantName, epoch: Epoch, member: MemberId) {
+        let key = Notice::Revocation(tenant.clone(), epoch).format_key(member.0);
+        while let Err(error) = self
+            .process
+            .store
+            .put(&key, Default::default(), Priority::Commit)
+            .await
+        {
+            tracing::warn!(%tenant, %epoch, %error, "cannot revoke a member's lease");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.
+    pub async fn request_successor(self: &Arc<Self>, tenant: &TenantName, epoch: Epoch) {
+        let current_epoch = match self.router.request_owner(tenant, None, false).await {
+            Ok(()) => Ok(self
+                .routes
+                .get_route(tenant)
+                .inspect(|route| self.record_replicated_role(tenant, route))
+                .map_or(epoch, |route| route.position.epoch)),
+            // A deletion is a seal too, but a missing manifest proves none.
+            Err(error) if error.kind == ErrorKind::TenantNotFound => {
+                let bucket = TenantBucket::new(&self.process.store, tenant);
+                Log::read_current_epoch(bucket).await.map_err(Into::into)
+            }
+            Err(error) => Err(error),
+        };
+        let current_epoch = match current_epoch {
+            Ok(current_epoch) => current_epoch,
+            Err(error) => {
+                return tracing::warn!(%tenant, %epoch, %error, "commits are waiting for an owner");
+            }
+        };
+        // An owner or candidate follows its own log head.
+        let driver = self.get_driver(tenant);
+        if self.replicas.find_owner(tenant).is_none() && !driver.get_status().is_sealing {
+            driver.handle_event(Event::EpochBegun(current_epoch));
+        }
+        self.wal.release_entries(tenant, current_epoch, 0);
     }
 }
 
@@ -95,18 +155,23 @@ impl GroupDriver {
         event: Event<Payload>,
         head: Option<(&LogHead, &DecodedChanges)>,
     ) {
-        let Some(node) = self.node.upgrade() else {
+        let Some(replication) = self.replication.upgrade() else {
             return;
         };
         let replica = state.replica.upgrade();
         let mut is_damaged = false;
-        for action in state.machine.step(event, node.read_clock(&state.members)) {
+        for action in state
+            .machine
+            .step(event, replication.read_clock(&state.members))
+        {
             match (action, &replica) {
                 (Action::ApplyEntries(entries), Some(replica)) => {
                     is_damaged |= !apply_entries(replica, &entries)
                 }
                 (Action::Confirmed { .. } | Action::Activate { .. }, _) if is_damaged => {}
-                (action, _) => self.perform_action(&node, state, action, replica.as_ref(), head),
+                (action, _) => {
+                    self.perform_action(&replication, state, action, replica.as_ref(), head)
+                }
             }
         }
         if let Some(owner) = replica.as_ref().and_then(|replica| replica.get_owner()) {
@@ -122,13 +187,13 @@ impl GroupDriver {
             tracing::error!(tenant = %self.tenant, "an announced commit cannot be applied; closing the tenant");
             self.step(state, Event::Closed, None);
             (state.replica, state.readers) = Default::default();
-            node.spawn_closure(replica);
+            replication.spawn_closure(replica);
         }
     }
 
     fn perform_action(
         self: &Arc<Self>,
-        node: &Arc<Node>,
+        replication: &Arc<Replication>,
         state: &mut State,
         action: Action<Payload>,
         replica: Option<&Arc<Replica>>,
@@ -139,7 +204,9 @@ impl GroupDriver {
             Action::WakeAt(time) if state.timer.is_some_and(|timer| timer <= time) => {}
             Action::WakeAt(time) => {
                 state.timer = Some(time);
-                node.spawn(driver.run_timer(time, node.started_at + time));
+                replication
+                    .process
+                    .spawn(driver.run_timer(time, replication.process.started_at + time));
             }
             Action::Call {
                 token,
@@ -147,19 +214,21 @@ impl GroupDriver {
                 ..
             } if state.may_lack_commit(epoch) => {
                 let reply = Some(GroupReply::Refused);
-                node.spawn(async move { driver.handle_event(Event::Reply { token, reply }) });
+                replication
+                    .process
+                    .spawn(async move { driver.handle_event(Event::Reply { token, reply }) });
             }
             Action::Call {
                 token,
                 member,
                 request,
             } => {
-                let call = node.clone().call_member(
+                let call = replication.clone().call_member(
                     self.tenant.clone(),
                     state.find_member(member),
                     request,
                 );
-                node.spawn(async move {
+                replication.process.spawn(async move {
                     let reply = call.await;
                     driver.handle_event(Event::Reply { token, reply });
                 });
@@ -174,14 +243,19 @@ impl GroupDriver {
                 epoch,
                 first_index,
                 entries,
-            } => node.wal.append_entries(driver, epoch, first_index, entries),
+            } => replication
+                .wal
+                .append_entries(driver, epoch, first_index, entries),
             Action::Release { epoch, entry_count } => {
-                node.wal.release_entries(&self.tenant, epoch, entry_count)
+                replication
+                    .wal
+                    .release_entries(&self.tenant, epoch, entry_count)
             }
             Action::RequestOwner => {
-                let (node, epoch) = (node.clone(), state.machine.get_status().epoch);
-                node.clone()
-                    .spawn(async move { node.request_successor(&driver.tenant, epoch).await });
+                let (replication, epoch) = (replication.clone(), state.machine.get_status().epoch);
+                replication.process.clone().spawn(async move {
+                    replication.request_successor(&driver.tenant, epoch).await
+                });
             }
             Action::Unconfirmed { round } => {
                 state.answer_readers(round, &Err(ConfirmationError::NeedsOwner))
@@ -192,7 +266,7 @@ impl GroupDriver {
                     .extract_if(.., |pending| pending.seal.nonce == nonce)
                 {
                     if let Some(takeover) = pending.takeover.filter(|_| has_won) {
-                        node.record_takeover(&self.tenant, takeover);
+                        (takeover.record_win)();
                     }
                     _ = pending.outcome.send(has_won);
                 }
@@ -200,7 +274,7 @@ impl GroupDriver {
             }
             action => {
                 if let Some(replica) = replica {
-                    self.perform_replica_action(node, state, action, replica, head);
+                    self.perform_replica_action(replication, state, action, replica, head);
                 }
             }
         }
@@ -208,7 +282,7 @@ impl GroupDriver {
 
     fn perform_replica_action(
         self: &Arc<Self>,
-        node: &Arc<Node>,
+        replication: &Arc<Replication>,
         state: &mut State,
         action: Action<Payload>,
         replica: &Arc<Replica>,
@@ -244,9 +318,11 @@ impl GroupDriver {
                 });
             }
             Action::Revoke { epoch, member } => {
-                let node = node.clone();
+                let replication = replication.clone();
                 replica.spawn(async move {
-                    node.revoke_member(&driver.tenant, epoch, member).await;
+                    replication
+                        .revoke_member(&driver.tenant, epoch, member)
+                        .await;
                     driver.handle_event(Event::RevocationStored { epoch, member });
                 });
             }
@@ -265,7 +341,7 @@ impl GroupDriver {
                     _ => None,
                 });
                 let predecessor = pending.and_then(|(_, takeover)| takeover.previous_owner.clone());
-                node.activate_owner(
+                replication.activate_owner(
                     replica,
                     epoch,
                     ownership,

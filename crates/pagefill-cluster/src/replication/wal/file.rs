@@ -19,7 +19,7 @@ use pagefill_format::{Epoch, TenantName, envelope::Envelope};
 use serde::{Deserialize, Serialize};
 
 use super::mark::LogPosition;
-use crate::replication::group::LogEntry;
+use crate::message::LogEntry;
 
 const BLOCK_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 8;

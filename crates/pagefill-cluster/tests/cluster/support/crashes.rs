@@ -58,9 +58,11 @@ impl Cluster {
 
     pub async fn create_tenant(&self, durability: Durability) {
         let (node, tenant) = (self.get_node(0), &self.tenant);
-        node.create_tenant(tenant).await.unwrap();
+        node.tenants.create_tenant(tenant).await.unwrap();
         self.execute(0, "CREATE TABLE item (body)").await.unwrap();
-        let change_level = node.run_operation(tenant, Operation::SetDurability(durability));
+        let change_level = node
+            .tenants
+            .run_operation(tenant, Operation::SetDurability(durability));
         change_level.await.unwrap();
         sleep(SETTLING_TIME).await;
     }
@@ -121,7 +123,7 @@ impl Cluster {
     }
 
     pub async fn get_status(&self, index: usize) -> TenantStatus {
-        let status = self.get_node(index).get_tenant_status(&self.tenant);
+        let status = self.get_node(index).status.get_tenant_status(&self.tenant);
         status.await.unwrap()
     }
 

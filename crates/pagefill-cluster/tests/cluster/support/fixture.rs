@@ -21,7 +21,7 @@ impl Fixture {
         let directory = tempfile::tempdir().unwrap();
         let (network, nodes) = start_cluster(directory.path(), server_count).await;
         let tenant = "app".parse().unwrap();
-        nodes[0].create_tenant(&tenant).await.unwrap();
+        nodes[0].tenants.create_tenant(&tenant).await.unwrap();
         for sql in statements {
             execute_sql(&nodes[0], &tenant, sql).await.unwrap();
         }

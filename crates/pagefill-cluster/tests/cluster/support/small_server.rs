@@ -20,7 +20,7 @@ pub async fn start_small_server() -> (Arc<Node>, TenantName, TempDir) {
         .start_node(directory.path(), "0", Default::default())
         .await)
         .unwrap();
-    node.create_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
     execute_sql(&node, &tenant, "CREATE TABLE item (body)")
         .await
         .unwrap();

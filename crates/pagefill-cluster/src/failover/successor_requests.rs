@@ -8,9 +8,9 @@ use std::{
     time::Duration,
 };
 
+use derive_new::new;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{Epoch, Ownership, TenantName};
-use pagefill_protocol::Event;
 use pagefill_storage::{Log, StorageError, TenantBucket, list_all_names};
 use pagefill_store::Priority;
 use tokio::{
@@ -19,8 +19,14 @@ use tokio::{
 };
 
 use crate::{
-    ErrorKind, Node, RequestError, replication::group::ReplicatedRole,
-    standby::updates::HEARTBEAT_INTERVAL,
+    error::{ErrorKind, RequestError},
+    membership::registry::Registry,
+    peers::Peers,
+    process::Process,
+    replication::{
+        Replication, group::ReplicatedRole, replica_table::ReplicaTable,
+        standby_feed::HEARTBEAT_INTERVAL,
+    },
 };
 
 const CONCURRENCY: usize = 32;
@@ -32,69 +38,37 @@ const OWNER_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 const STANDBY_PRIORITY_DELAY: Duration = Duration::from_secs(1);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
-impl Node {
-    /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.
-    pub(crate) async fn request_successor(self: &Arc<Self>, tenant: &TenantName, epoch: Epoch) {
-        let current_epoch = match self.request_owner(tenant, None, false).await {
-            Ok(()) => Ok(self
-                .get_route(tenant)
-                .inspect(|route| self.record_replicated_role(tenant, route))
-                .map_or(epoch, |route| route.position.epoch)),
-            // A deletion is a seal too, but a missing manifest proves none.
-            Err(error) if error.kind == ErrorKind::TenantNotFound => {
-                let bucket = TenantBucket::new(&self.store, tenant);
-                Log::read_current_epoch(bucket).await.map_err(Into::into)
-            }
-            Err(error) => Err(error),
-        };
-        let current_epoch = match current_epoch {
-            Ok(current_epoch) => current_epoch,
-            Err(error) => {
-                return tracing::warn!(%tenant, %epoch, %error, "commits are waiting for an owner");
-            }
-        };
-        // An owner or candidate follows its own log head.
-        let driver = self.get_driver(tenant);
-        if self.find_owner(tenant).is_none() && !driver.get_status().is_sealing {
-            driver.handle_event(Event::EpochBegun(current_epoch));
-        }
-        self.wal.release_entries(tenant, current_epoch, 0);
-    }
+#[derive(new)]
+pub(crate) struct SuccessorRequests {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    replication: Arc<Replication>,
+}
 
+impl SuccessorRequests {
     async fn request_successors(self: &Arc<Self>, epochs: &[(TenantName, Epoch)]) {
         stream::iter(epochs)
             .for_each_concurrent(CONCURRENCY, |(tenant, epoch)| {
-                self.request_successor(tenant, *epoch)
+                self.replication.request_successor(tenant, *epoch)
             })
             .await;
     }
 
     /// Sees to it that the entries which an earlier process left in the write-ahead log reach the bucket.
-    pub(crate) async fn ship_recovered_entries(
-        self: Arc<Self>,
-        mut recovered: Vec<(TenantName, Epoch)>,
-    ) {
-        self.joined.cancelled().await;
+    pub async fn ship_recovered_entries(self: Arc<Self>, mut recovered: Vec<(TenantName, Epoch)>) {
         while !recovered.is_empty() {
             sleep(RETRY_DELAY.mul_f64(0.5 + fastrand::f64())).await;
-            recovered.retain(|(tenant, epoch)| self.wal.find_epoch(tenant) == Some(*epoch));
+            recovered
+                .retain(|(tenant, epoch)| self.replication.wal.find_epoch(tenant) == Some(*epoch));
             self.request_successors(&recovered).await;
         }
     }
 
-    fn list_replicated_roles(&self) -> Vec<(TenantName, ReplicatedRole)> {
-        let drivers = Vec::from_iter(self.drivers.lock().values().cloned());
-        let mut roles: Vec<_> = (drivers.iter())
-            .filter_map(|driver| Some((driver.tenant.clone(), driver.get_replicated_role()?)))
-            .collect();
-        // The simulation needs an order that does not depend on the hash seed.
-        roles.sort_by(|left, right| left.0.cmp(&right.0));
-        roles
-    }
-
     /// Returns whether the owner has failed as of its last ping, and starts the next when that is due.
     fn has_owner_failed(&self, role: &ReplicatedRole) -> bool {
-        let members = self.get_members();
+        let members = self.registry.get_members();
         let Some(owner) = (members.iter()).find(|member| member.incarnation == role.owner.0) else {
             return true;
         };
@@ -109,29 +83,38 @@ impl Node {
 
     /// Asks for a successor to each failed owner of a replicated epoch in which this server is the
     /// witness, since the standby may have failed too.
-    pub(crate) async fn run_witness_watch(self: Arc<Self>) {
+    pub async fn run_witness_watch(self: Arc<Self>) {
         let mut tasks = BTreeMap::<TenantName, JoinHandle<_>>::new();
         loop {
-            sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
+            sleep_until(self.process.get_next_tick(CHECK_INTERVAL)).await;
             tasks.retain(|_, task| !task.is_finished());
-            for (tenant, role) in self.list_replicated_roles() {
-                let is_standby = (self.find_replica(&tenant))
-                    .is_some_and(|replica| replica.is_current_standby(&self.identity));
+            for (tenant, role) in self.replication.list_replicated_roles() {
+                let is_standby = (self.replicas.find_replica(&tenant))
+                    .is_some_and(|replica| replica.is_current_standby(&self.process.identity));
                 if is_standby || !self.has_owner_failed(&role) || tasks.contains_key(&tenant) {
                     continue;
                 }
-                let (node, key) = (self.clone(), tenant.clone());
+                let (successor_requests, key) = (self.clone(), tenant.clone());
                 let request = async move {
                     sleep(STANDBY_PRIORITY_DELAY).await;
                     if !role.has_unstored_entries {
-                        sleep(node.draw_spread_delay()).await;
+                        sleep(successor_requests.registry.draw_spread_delay()).await;
                     }
-                    if node.get_driver(&tenant).get_status().epoch <= role.epoch {
-                        node.request_successor(&tenant, role.epoch).await;
+                    if successor_requests
+                        .replication
+                        .get_driver(&tenant)
+                        .get_status()
+                        .epoch
+                        <= role.epoch
+                    {
+                        successor_requests
+                            .replication
+                            .request_successor(&tenant, role.epoch)
+                            .await;
                         sleep(RETRY_DELAY).await;
                     }
                 };
-                tasks.insert(key, self.spawn(request));
+                tasks.insert(key, self.process.spawn(request));
             }
         }
     }
@@ -141,7 +124,10 @@ impl Node {
         &self,
         tenant: TenantName,
     ) -> Result<Option<(TenantName, Epoch)>, StorageError> {
-        let (bucket, priority) = (TenantBucket::new(&self.store, &tenant), Priority::Bulk);
+        let (bucket, priority) = (
+            TenantBucket::new(&self.process.store, &tenant),
+            Priority::Bulk,
+        );
         let log = match Log::open(bucket, priority).await {
             Err(StorageError::TenantNotFound(_)) => return Ok(None),
             result => result?,
@@ -151,7 +137,7 @@ impl Node {
         let state = &log.lock_head().state;
         let is_member = (state.ownership.iter())
             .flat_map(Ownership::iter_members)
-            .any(|member| member.id == self.identity.id);
+            .any(|member| member.id == self.process.identity.id);
         Ok(
             (is_member && state.may_have_unshipped_tail())
                 .then_some((tenant, state.position.epoch)),
@@ -169,9 +155,9 @@ impl Node {
     ) -> Result<Vec<(TenantName, Epoch)>, StorageError> {
         let reads = stream::iter(tenants).map(|tenant| self.read_member_epoch(tenant));
         let stored: Vec<_> = reads.buffer_unordered(CONCURRENCY).try_collect().await?;
-        let roles = self.list_replicated_roles().into_iter();
+        let roles = self.replication.list_replicated_roles().into_iter();
         let epochs = (roles.map(|(tenant, role)| (tenant, role.epoch)))
-            .chain(self.wal.list_epochs())
+            .chain(self.replication.wal.list_epochs())
             .chain(stored.into_iter().flatten());
         Ok(Vec::from_iter(BTreeSet::from_iter(epochs)))
     }
@@ -180,8 +166,8 @@ impl Node {
     async fn end_dependent_epochs(
         self: &Arc<Self>,
     ) -> Result<Vec<(TenantName, Epoch)>, StorageError> {
-        let mut tenants = match self.wal.has_earlier_process.load(Relaxed) {
-            true => list_all_names(&self.store).await?,
+        let mut tenants = match self.replication.wal.has_earlier_process.load(Relaxed) {
+            true => list_all_names(&self.process.store).await?,
             false => BTreeSet::new(),
         };
         let mut deadline = None;
@@ -198,7 +184,7 @@ impl Node {
     }
 
     /// Returns once no tenant depends on the write-ahead log of this server, which has been drained.
-    pub(crate) async fn release_write_ahead_log(self: &Arc<Self>) -> Result<(), RequestError> {
+    pub async fn release_write_ahead_log(self: &Arc<Self>) -> Result<(), RequestError> {
         let cause = match self.end_dependent_epochs().await.as_deref() {
             Ok([]) => return Ok(()),
             Ok(epochs @ [(tenant, _), ..]) => format!(
@@ -210,7 +196,7 @@ impl Node {
         Err(ErrorKind::Unavailable.with_message(format!(
             "the write-ahead log of server {} may hold the only copy of commits: {cause}; keep its \
              disk, and drain it again",
-            self.identity.id
+            self.process.identity.id
         )))
     }
 }

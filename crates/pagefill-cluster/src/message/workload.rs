@@ -1,7 +1,9 @@
 //! Parses and classifies a pipeline once, in bounded time and without blocking an async worker thread.
 
-use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use pagefill_hrana::{PipelineRequest, Stmt, StreamRequest};
@@ -10,7 +12,10 @@ use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Baton, ErrorKind, RequestError};
+use crate::{
+    error::{ErrorKind, RequestError},
+    message::baton::Baton,
+};
 
 /// Parsing more than this would delay the other tasks of an async worker thread.
 pub const MAX_INLINE_PARSE_BYTES: usize = 256 << 10;

@@ -3,14 +3,21 @@
 //! A key is retired once a server has a newer key without it, and no server that answers has it.
 //! Only a key file with both keys shows which is newer, so a wrong key file retires nothing.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use pagefill_store::Priority;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep_until, timeout};
 
-use super::{ClusterKey, KeyId, KeyRing};
-use crate::{Node, StartError, message::wire::Message};
+use crate::{
+    error::StartError,
+    keys::{
+        KeyRotation,
+        ring::{KeyRing, Successions, add_succession},
+    },
+    message::wire::Message,
+    transport::tls::KeyId,
+};
 
 const RECORD_KEY: &str = "cluster/keys";
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -18,14 +25,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 const SAMPLE_PEER_COUNT: usize = 8;
 /// A member that is alive and has not listed its keys after this long may have any.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Pairs of the ids of a newer key and an older one.
-pub(super) type Successions = BTreeSet<(String, String)>;
-
-pub(super) fn add_succession(successions: &mut Successions, newer: String, older: String) {
-    successions.remove(&(older.clone(), newer.clone()));
-    successions.insert((newer, older));
-}
 
 /// The object at `RECORD_KEY`, in JSON. Key ids are written as `pagefill key list` shows them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,37 +36,7 @@ struct KeyRecord {
     retired: BTreeSet<String>,
 }
 
-impl KeyRing {
-    pub(super) fn check_not_retired(&self, keys: &[ClusterKey]) -> Result<(), String> {
-        let retired_ids = self.retired_ids.lock();
-        match (keys.iter()).find(|key| retired_ids.contains(&key.id.to_string())) {
-            Some(key) => Err(format!(
-                "--key-file has key {}, which the cluster has retired; copy the current key file to this server",
-                key.id
-            )),
-            None => Ok(()),
-        }
-    }
-
-    /// Stops using the keys of `retired_ids`. If no other is left, it fails and accepts no token.
-    async fn drop_retired_keys(&self, retired_ids: &BTreeSet<String>) -> Result<(), String> {
-        let _reloading = self.reload_lock.lock().await;
-        self.retired_ids.lock().clone_from(retired_ids);
-        let mut keys = self.cluster_keys.lock().clone();
-        let Err(message) = self.check_not_retired(&keys) else {
-            return Ok(());
-        };
-        keys.retain(|key| !retired_ids.contains(&key.id.to_string()));
-        if keys.is_empty() {
-            self.source.adopt_keys(&[]);
-            return Err(message);
-        }
-        tracing::warn!(cause = message, "ignoring retired keys");
-        self.replace_keys(&keys)
-    }
-}
-
-impl Node {
+impl KeyRotation {
     /// Applies `change` and the ring's unrecorded successions by compare-and-swap, and drops the keys that the result shows as retired.
     async fn update_key_record(
         &self,
@@ -76,7 +45,7 @@ impl Node {
     ) -> Result<KeyRecord, StartError> {
         let successions = ring.unrecorded_successions.lock().clone();
         let record = loop {
-            let object = self.store.get(RECORD_KEY, Priority::Commit).await?;
+            let object = self.process.store.get(RECORD_KEY, Priority::Commit).await?;
             let current = (object.as_ref())
                 .map(|object| serde_json::from_slice::<KeyRecord>(&object.bytes))
                 .transpose()
@@ -99,7 +68,8 @@ impl Node {
             record.revision += 1;
             let bytes = serde_json::to_vec(&record).expect("the record has only text and numbers");
             let version = object.as_ref().map(|object| &object.version);
-            let write = (self.store).replace(RECORD_KEY, bytes.into(), version, Priority::Commit);
+            let write =
+                (self.process.store).replace(RECORD_KEY, bytes.into(), version, Priority::Commit);
             if write.await?.is_some() {
                 break record;
             }
@@ -111,7 +81,7 @@ impl Node {
 
     /// Records the order of this server's keys. Fails if all of them are retired.
     pub(crate) async fn record_key_order(&self) -> Result<(), StartError> {
-        let Some(ring) = self.key_ring.get() else {
+        let Some(ring) = self.ring.as_ref() else {
             return Ok(());
         };
         self.update_key_record(ring, |_| {}).await?;
@@ -120,7 +90,7 @@ impl Node {
 
     /// Retires the predecessors of this server's keys that no server has. Fails if its own are all retired.
     pub(super) async fn retire_unused_keys(&self) -> Result<(), StartError> {
-        let Some(ring) = self.key_ring.get() else {
+        let Some(ring) = self.ring.as_ref() else {
             return Ok(());
         };
         let record = self.update_key_record(ring, |_| {}).await?;
@@ -132,8 +102,8 @@ impl Node {
         for is_sample in [true, false] {
             let members = match is_sample {
                 _ if unused_ids.is_empty() => return Ok(()),
-                true => self.sample_peers(SAMPLE_PEER_COUNT).into(),
-                false => self.peers.registry.read_members().await?,
+                true => self.registry.sample_peers(SAMPLE_PEER_COUNT).into(),
+                false => self.registry.read_members().await?,
             };
             let listing = self.collect_key_ids(&members, Message::ListKeys);
             let Ok(answers) = timeout(LISTING_TIMEOUT, listing).await else {
@@ -148,18 +118,16 @@ impl Node {
         Ok(())
     }
 
-    /// Follows the record, and evicts this server once all of its keys are retired.
-    pub(crate) async fn run_key_checks(self: Arc<Self>) {
-        while self.key_ring.get().is_some() {
+    /// Follows the record, and returns once all keys of this server are retired.
+    pub(crate) async fn wait_for_retirement(&self) -> StartError {
+        while self.ring.as_ref().is_some() {
             match self.retire_unused_keys().await {
                 Ok(()) => {}
-                Err(error @ StartError::Keys(_)) => {
-                    self.deregister().await;
-                    return drop(self.eviction.set(error.into()));
-                }
+                Err(error @ StartError::Keys(_)) => return error,
                 Err(error) => tracing::warn!(%error, "cannot check for retired keys"),
             }
-            sleep_until(self.get_next_tick(CHECK_INTERVAL)).await;
+            sleep_until(self.process.get_next_tick(CHECK_INTERVAL)).await;
         }
+        std::future::pending().await
     }
 }

@@ -1,10 +1,10 @@
 //! Joining and leaving the cluster, and the checks that a server must pass to be a member.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
+use derive_new::new;
 use futures::future::{join_all, try_join_all};
 use pagefill_format::NodeIdentity;
-use pagefill_storage::Notice;
 use pagefill_store::{Priority, StoreError};
 use tokio::{
     net::TcpStream,
@@ -12,11 +12,20 @@ use tokio::{
 };
 
 use crate::{
-    Lane, Node, StartError, VersionRange,
-    membership::records::{Listing, MemberRecord},
+    error::StartError,
+    keys::KeyRotation,
+    membership::{
+        records::{Listing, MemberRecord},
+        registry::Registry,
+        version::WriteVersion,
+    },
     message::wire::{Message, Rejection},
-    peers::FAILURE_TIMEOUT,
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT},
     placement::are_partners,
+    process::Process,
+    replication::leases::LeaseRenewal,
+    transport::Lane,
+    version::VersionRange,
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -30,75 +39,32 @@ const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An earlier incarnation that is silent for this long is taken for dead.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A server of any version empties its revocation prefix every 0.8 s.
-const NOTICE_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
-impl Node {
-    pub(crate) fn get_members(&self) -> Arc<[NodeIdentity]> {
-        self.members.borrow().clone()
-    }
+/// This server's record among the members.
+#[derive(new)]
+pub(crate) struct Registration {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    versions: Arc<WriteVersion>,
+    peers: Arc<Peers>,
+    keys: Arc<KeyRotation>,
+    lease_renewal: Arc<LeaseRenewal>,
+}
 
-    /// Returns whether another process of the server of `peer` is a member. Either may be the later one.
-    pub(crate) fn has_other_process(&self, peer: &NodeIdentity) -> bool {
-        (self.get_members().iter()).any(|member| member.id == peer.id && member != peer)
-    }
-
-    /// Returns up to `count` other members, in random order.
-    pub(crate) fn sample_peers(&self, count: usize) -> Vec<NodeIdentity> {
-        let mut peers = self.get_members().to_vec();
-        peers.retain(|member| *member != self.identity);
-        fastrand::shuffle(&mut peers);
-        peers.truncate(count);
-        peers
-    }
-
+impl Registration {
     fn format_record_key(&self) -> String {
         let record = MemberRecord {
-            identity: self.identity.clone(),
-            versions: self.options.versions,
-            cluster_name: Some(self.peers.registry.cluster_name.clone()),
+            identity: self.process.identity.clone(),
+            versions: self.process.options.versions,
+            cluster_name: Some(self.registry.cluster_name.clone()),
         };
         record.format_key()
     }
 
-    pub(crate) async fn notify_members(&self, message: Message) {
-        let peers = self.sample_peers(NOTIFIED_MEMBER_COUNT);
+    pub async fn notify_members(&self, message: Message) {
+        let peers = self.registry.sample_peers(NOTIFIED_MEMBER_COUNT);
         let notify = |peer| timeout(FAILURE_TIMEOUT, self.peers.send(peer, message.clone()));
         join_all(peers.iter().map(notify)).await;
-    }
-
-    /// Returns the node ids of those of `servers` that are running on this bucket.
-    ///
-    /// It is for servers that cannot be called, and whose records may be copies from another bucket.
-    /// So the test is whether each deletes an object that it would list in its own bucket.
-    pub(crate) async fn find_running_servers(
-        &self,
-        servers: &[&NodeIdentity],
-    ) -> Result<BTreeSet<String>, StoreError> {
-        self.probe_notices(servers, NOTICE_PROBE_TIMEOUT).await
-    }
-
-    /// Returns the node ids of those of `servers` that delete a notice within `probe_timeout`.
-    pub(crate) async fn probe_notices(
-        &self,
-        servers: &[&NodeIdentity],
-        probe_timeout: Duration,
-    ) -> Result<BTreeSet<String>, StoreError> {
-        let nonce = fastrand::u64(..);
-        let format_key = |server: &&NodeIdentity| {
-            let prefix = Notice::format_prefix(server.incarnation);
-            format!("{prefix}probe-{nonce}")
-        };
-        let keys: Vec<_> = servers.iter().map(format_key).collect();
-        let is_deleted = async |key: &String| {
-            (self.store.put(key, Default::default(), Priority::Commit)).await?;
-            sleep(probe_timeout).await;
-            Ok::<_, StoreError>(self.store.get(key, Priority::Commit).await?.is_none())
-        };
-        let results = try_join_all(keys.iter().map(is_deleted)).await?;
-        self.store.delete(&keys, Priority::Commit).await?;
-        let running = (servers.iter().zip(results)).filter(|(_, is_running)| *is_running);
-        Ok(running.map(|(server, _)| server.id.clone()).collect())
     }
 
     /// Returns `servers` without those whose address refuses connections or belongs to a newer server.
@@ -106,7 +72,7 @@ impl Node {
         &self,
         servers: &[&'a NodeIdentity],
     ) -> Result<Vec<&'a NodeIdentity>, StoreError> {
-        let listing = self.peers.registry.read_intact_records().await?;
+        let listing = self.registry.read_intact_records().await?;
         let check_server = async |server: &&'a NodeIdentity| {
             let is_replaced = listing.iter().any(|(_, record)| {
                 record.versions != VersionRange::UNNEGOTIATED
@@ -128,7 +94,7 @@ impl Node {
             .filter(|(_, record)| record.versions == VersionRange::UNNEGOTIATED)
             .map(|(key, record)| (key.clone(), &record.identity))
             .unzip();
-        let node_ids = self.find_running_servers(&servers).await?;
+        let node_ids = self.peers.find_running_servers(&servers).await?;
         if !node_ids.is_empty() {
             return Err(StartError::Version1Running { node_ids });
         }
@@ -143,14 +109,14 @@ impl Node {
                 return Err(StartError::Version1Silent { record_keys });
             }
         }
-        Ok(self.store.delete(&keys, Priority::Commit).await?)
+        Ok(self.process.store.delete(&keys, Priority::Commit).await?)
     }
 
     /// Fails if another incarnation of this node id serves this bucket, and deletes the records of the others.
     async fn check_node_id(&self, listing: &Listing) -> Result<(), StartError> {
         let others = listing.iter().filter(|(_, record)| {
-            record.identity.id == self.identity.id
-                && record.identity != self.identity
+            record.identity.id == self.process.identity.id
+                && record.identity != self.process.identity
                 && record.versions != VersionRange::UNNEGOTIATED
         });
         let check = async |(key, record): &(String, MemberRecord)| {
@@ -171,13 +137,13 @@ impl Node {
             }
         };
         let keys = try_join_all(others.map(check)).await?;
-        Ok(self.store.delete(&keys, Priority::Commit).await?)
+        Ok(self.process.store.delete(&keys, Priority::Commit).await?)
     }
 
     /// Fails if a server with another cluster name runs on this bucket, as through another endpoint.
     /// The two would refuse each other, and take each other's tenants.
     async fn check_cluster_name(self: &Arc<Self>, listing: &Listing) -> Result<(), StartError> {
-        let actual = &self.peers.registry.cluster_name;
+        let actual = &self.registry.cluster_name;
         let records = listing.iter().map(|(_, record)| record);
         let foreign_records = records.filter(|record| record.is_foreign(actual));
         let servers = Vec::from_iter(foreign_records.clone().map(|record| &record.identity));
@@ -186,9 +152,9 @@ impl Node {
         }
         let node_ids = tokio::select! {
             biased;
-            node_ids = self.find_running_servers(&servers) => node_ids?,
+            node_ids = self.peers.find_running_servers(&servers) => node_ids?,
             // This answers the probe of a server that starts at the same time.
-            () = self.clone().run_bucket_lease() => unreachable!(),
+            () = self.lease_renewal.clone().run_bucket_lease() => unreachable!(),
         };
         let mut running = foreign_records.filter(|record| node_ids.contains(&record.identity.id));
         running.next().map_or(Ok(()), |record| {
@@ -202,27 +168,31 @@ impl Node {
 
     /// Writes this server's record, in place of those of its earlier incarnations.
     /// After an error the caller deletes the record.
-    pub(crate) async fn register(self: &Arc<Self>) -> Result<(), StartError> {
+    pub async fn register(self: &Arc<Self>) -> Result<(), StartError> {
         let key = self.format_record_key();
-        (self.store.put(&key, Default::default(), Priority::Commit)).await?;
+        (self
+            .process
+            .store
+            .put(&key, Default::default(), Priority::Commit))
+        .await?;
         // The record precedes these reads, so of two conflicting servers at least one sees the other.
-        let mut listing = self.peers.registry.read_intact_records().await?;
+        let mut listing = self.registry.read_intact_records().await?;
         while (listing.iter()).any(|(_, record)| record.versions == VersionRange::UNNEGOTIATED) {
             self.check_version_1_servers(&listing).await?;
             // One may have restarted during the probe, with another record and address.
-            listing = self.peers.registry.read_intact_records().await?;
+            listing = self.registry.read_intact_records().await?;
         }
         self.check_cluster_name(&listing).await?;
-        self.check_peer_keys(&listing).await?;
-        tokio::try_join!(biased; self.join_write_version(), self.check_node_id(&listing))?;
+        self.keys.check_peer_keys(&listing).await?;
+        tokio::try_join!(biased; self.versions.join_write_version(), self.check_node_id(&listing))?;
         Ok(())
     }
 
-    pub(crate) async fn deregister(&self) {
-        self.draining.cancel();
+    pub async fn deregister(&self) {
+        self.process.draining.cancel();
         self.notify_members(Message::Leave).await;
         let keys = [self.format_record_key()];
-        if let Err(error) = self.store.delete(&keys, Priority::Commit).await {
+        if let Err(error) = self.process.store.delete(&keys, Priority::Commit).await {
             tracing::warn!(%error, "cannot remove this server's membership record");
         }
     }
@@ -234,8 +204,8 @@ impl Node {
         key: String,
         member: &NodeIdentity,
     ) -> Result<(), StoreError> {
-        if self.find_running_servers(&[member]).await?.is_empty() {
-            self.store.delete(&[key], Priority::Commit).await?;
+        if self.peers.find_running_servers(&[member]).await?.is_empty() {
+            self.process.store.delete(&[key], Priority::Commit).await?;
         }
         Ok(())
     }
@@ -245,7 +215,7 @@ impl Node {
         fastrand::shuffle(&mut listing);
         let (mut keys, mut silent_member) = (Vec::new(), None);
         for (key, record) in listing {
-            let is_foreign = record.is_foreign(&self.peers.registry.cluster_name);
+            let is_foreign = record.is_foreign(&self.registry.cluster_name);
             let MemberRecord {
                 identity, versions, ..
             } = record;
@@ -257,7 +227,7 @@ impl Node {
                 );
                 // It registers again for as long as it runs.
                 keys.push(key);
-            } else if is_foreign || self.peers.registry.is_excluded(identity.incarnation) {
+            } else if is_foreign || self.registry.is_excluded(identity.incarnation) {
                 self.peers.start_ping(&identity, Duration::ZERO);
                 keys.extend((failure_duration > FOREIGN_EXPIRY_TIMEOUT).then_some(key));
             } else if failure_duration > MEMBER_EXPIRY_TIMEOUT {
@@ -267,17 +237,18 @@ impl Node {
             }
         }
         if let Some((key, identity)) = silent_member {
-            let node = self.clone();
+            let registration = self.clone();
             // After an error, the next round tries again.
-            self.spawn(async move { node.expire_silent_member(key, &identity).await });
+            self.process
+                .spawn(async move { registration.expire_silent_member(key, &identity).await });
         }
-        self.store.delete(&keys, Priority::Commit).await
+        self.process.store.delete(&keys, Priority::Commit).await
     }
 
     fn ping_partners(&self) {
-        let members = self.get_members();
+        let members = self.registry.get_members();
         for member in members.iter() {
-            if are_partners(&self.identity, member, members.len()) {
+            if are_partners(&self.process.identity, member, members.len()) {
                 self.peers.start_ping(member, REFRESH_INTERVAL / 2);
             }
         }
@@ -285,23 +256,18 @@ impl Node {
     }
 
     async fn refresh_membership(self: &Arc<Self>) -> Result<(), StartError> {
-        let listing = self.peers.registry.read_intact_records().await?;
-        if (listing.iter()).any(|(_, record)| record.identity == self.identity) {
-            self.raise_write_version(&listing).await?;
+        let listing = self.registry.read_intact_records().await?;
+        if (listing.iter()).any(|(_, record)| record.identity == self.process.identity) {
+            self.versions.raise_write_version(&listing).await?;
             self.expire_records(listing).await?;
-        } else if !self.is_draining() {
+        } else if !self.process.is_draining() {
             self.register().await?;
             self.notify_members(Message::Join).await;
         }
         Ok(())
     }
 
-    /// Returns once this server can no longer be a member. It must then shut down.
-    pub async fn wait_for_eviction(&self) -> Arc<StartError> {
-        self.eviction.wait().await.clone()
-    }
-
-    pub(crate) async fn run_membership(self: Arc<Self>) {
+    pub async fn run_membership(self: Arc<Self>) {
         let mut rounds_to_skip = 0;
         loop {
             sleep(REFRESH_INTERVAL.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
@@ -310,18 +276,25 @@ impl Node {
                 rounds_to_skip -= 1;
                 continue;
             }
-            let members = self.get_members();
+            let members = self.registry.get_members();
             match self.refresh_membership().await {
-                Ok(()) if members == self.get_members() => {
+                Ok(()) if members == self.registry.get_members() => {
                     rounds_to_skip = (members.len() - 1) / MEMBERS_PER_REFRESH_INTERVAL
                 }
                 Ok(()) => {}
                 Err(error @ (StartError::DuplicateNodeId { .. } | StartError::Version(_))) => {
                     self.deregister().await;
-                    return drop(self.eviction.set(error.into()));
+                    return drop(self.process.eviction.set(error.into()));
                 }
                 Err(error) => tracing::warn!(%error, "cannot refresh the membership"),
             }
         }
+    }
+
+    /// Evicts this server once all of its keys are retired.
+    pub async fn run_key_checks(self: Arc<Self>) {
+        let error = self.keys.wait_for_retirement().await;
+        self.deregister().await;
+        _ = self.process.eviction.set(error.into());
     }
 }

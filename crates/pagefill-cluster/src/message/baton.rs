@@ -5,7 +5,10 @@ use pagefill_format::{Epoch, RequestId};
 use pagefill_sql::{Counters, Session, SetZeros};
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorKind, RequestError, message::wire::encode_message};
+use crate::{
+    error::{ErrorKind, RequestError},
+    message::wire::encode_message,
+};
 
 /// A stream's transaction when its baton was issued. The order of the variants is their encoding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

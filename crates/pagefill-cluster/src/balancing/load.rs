@@ -1,28 +1,25 @@
-//! A server's own housekeeping: its load and its unused files.
+//! Measures this server's load.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use pagefill_format::{TenantName, get_standby_budget};
+use pagefill_format::get_standby_budget;
 use pagefill_storage::run_blocking;
 use pagefill_volume::BackgroundLimits;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Node, placement::Load, replication::replica::Replica};
+use crate::{balancing::Balancer, placement::Load, replication::replica::Replica};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
 const RATE_INTERVAL: Duration = Duration::from_secs(30);
 /// A server whose workers have not run its heartbeat for this long is stalled, and fails its pings.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(10);
-/// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
-const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Returns the bytes of local pages beyond what a standby keeps.
-    fn count_excess_bytes(&self) -> u64 {
+    pub(super) fn count_excess_bytes(&self) -> u64 {
         let (page_size, page_count) = (
             self.volume.page_size,
             self.log.lock_head().stack.get_page_count(),
@@ -34,7 +31,8 @@ impl Replica {
     pub fn measure_owned_load(&self) -> Load {
         let (volume, owned_bytes) = (&self.volume, self.get_size());
         // A paused fill needs no space, and a move would only resume it on another server.
-        let is_paused = (self.get_owner()).is_some_and(|owner| *owner.is_fill_paused.borrow());
+        let is_paused =
+            (self.get_owner()).is_some_and(|owner| *owner.get_fill().is_paused.borrow());
         Load {
             owned_count: 1,
             owned_bytes,
@@ -49,17 +47,17 @@ impl Replica {
     }
 }
 
-impl Node {
+impl Balancer {
     /// Returns the tenants that this server has now.
-    pub(crate) fn measure_load(&self) -> Load {
+    pub fn measure_load(&self) -> Load {
         let mut load = Load {
-            is_draining: self.is_draining(),
+            is_draining: self.process.is_draining(),
             ..Load::default()
         };
-        for replica in self.list_replicas() {
+        for replica in self.replicas.list_replicas() {
             if replica.get_owner().is_some() {
                 load.add_tenant(replica.measure_owned_load());
-            } else if replica.is_current_standby(&self.identity) {
+            } else if replica.is_current_standby(&self.process.identity) {
                 load.standby_count += 1;
                 load.standby_bytes += replica.get_size();
             }
@@ -68,28 +66,28 @@ impl Node {
     }
 
     /// Measures the load as it will be after the planned moves, and makes pings report it.
-    pub(crate) fn update_load(&self) -> Load {
+    pub fn update_load(&self) -> Load {
         let mut incoming = self.incoming_tenants.lock().clone();
         let mut load = Load {
-            is_draining: self.is_draining(),
-            has_store_access: self.has_store_access(),
-            is_cut_off: self.is_cut_off(),
-            available_bytes: BackgroundLimits::measure_fill_space(&self.options.data_dir),
+            is_draining: self.process.is_draining(),
+            has_store_access: self.process.has_store_access(),
+            is_cut_off: self.process.is_cut_off(),
+            available_bytes: BackgroundLimits::measure_fill_space(&self.process.options.data_dir),
             ..Load::default()
         };
         let mut has_disk_error = false;
         let (mut owned_count, mut standby_count, mut missing_page_count) = (0u64, 0u64, 0);
-        for replica in self.list_replicas() {
+        for replica in self.replicas.list_replicas() {
             let (owner, size) = (replica.get_owner(), replica.get_size());
             let is_incoming = incoming.remove(&replica.tenant).is_some();
             has_disk_error |= replica.volume.has_disk_error();
-            let is_standby = owner.is_none() && replica.is_current_standby(&self.identity);
+            let is_standby = owner.is_none() && replica.is_current_standby(&self.process.identity);
             standby_count += u64::from(is_standby);
             if owner.is_some() {
                 owned_count += 1;
                 missing_page_count += replica.volume.count_missing_pages();
             }
-            if is_incoming || owner.is_some_and(|owner| !owner.replication.is_move_planned()) {
+            if is_incoming || owner.is_some_and(|owner| !owner.standby_feed.is_move_planned()) {
                 load.add_tenant(replica.measure_owned_load());
                 continue;
             }
@@ -116,41 +114,41 @@ impl Node {
     }
 
     /// Returns the answer to a ping, or `None` if this server is stalled. It takes no tenant's lock.
-    pub(crate) fn report_load(&self) -> Option<Load> {
-        self.bucket_lease.record_ping();
+    pub fn report_load(&self) -> Option<Load> {
+        self.process.bucket_lease.record_ping();
         let (load, heartbeat_at) = (*self.load.lock(), *self.heartbeat_at.lock());
         let is_running = heartbeat_at.is_none_or(|time| time.elapsed() <= MAX_HEARTBEAT_AGE);
         is_running.then(|| Load {
-            is_draining: self.is_draining(),
-            has_store_access: self.has_store_access(),
-            is_cut_off: self.is_cut_off(),
+            is_draining: self.process.is_draining(),
+            has_store_access: self.process.has_store_access(),
+            is_cut_off: self.process.is_cut_off(),
             ..load
         })
     }
 
     /// Shows that the worker threads run. It must do nothing that grows with the load or the tenant count.
-    pub(crate) async fn run_heartbeat(self: Arc<Self>) {
+    pub async fn run_heartbeat(self: Arc<Self>) {
         loop {
             *self.heartbeat_at.lock() = Some(Instant::now());
-            sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
+            sleep_until(self.process.get_next_tick(LOAD_INTERVAL)).await;
         }
     }
 
-    pub(crate) async fn run_load_measurement(self: Arc<Self>) {
+    pub async fn run_load_measurement(self: Arc<Self>) {
         loop {
-            sleep_until(self.get_next_tick(LOAD_INTERVAL)).await;
+            sleep_until(self.process.get_next_tick(LOAD_INTERVAL)).await;
             self.update_load();
-            for (_, owner) in self.list_owners() {
+            for (_, owner) in self.replicas.list_owners() {
                 owner.write_access.release_overdue_holder();
             }
         }
     }
 
     /// Updates each replica's request rate, and frees what an idle one does not need.
-    pub(crate) async fn run_replica_sweeps(self: Arc<Self>) {
+    pub async fn run_replica_sweeps(self: Arc<Self>) {
         loop {
             sleep(RATE_INTERVAL).await;
-            for replica in self.list_replicas() {
+            for replica in self.replicas.list_replicas() {
                 replica.log.lock_head().remove_expired_receipts();
                 let request_count = replica.request_count.swap(0, Relaxed);
                 replica
@@ -159,59 +157,6 @@ impl Node {
                 if request_count == 0 {
                     run_blocking(move || replica.database.drop_idle_connections()).await;
                 }
-            }
-        }
-    }
-
-    async fn delete_unused_directories(&self) -> std::io::Result<()> {
-        for entry in std::fs::read_dir(self.get_tenants_directory())? {
-            let Some(tenant) = entry?
-                .file_name()
-                .to_str()
-                .and_then(|name| name.parse::<TenantName>().ok())
-            else {
-                continue;
-            };
-            let (directory_lock, path) = (
-                self.lock_directory(&tenant).await,
-                self.get_tenant_directory(&tenant),
-            );
-            if self.find_replica(&tenant).is_none() {
-                let finished = self.background_limits.delete_unused_directory(&path).await;
-                drop(directory_lock);
-                // Further deletions on a stalled disk would each hold a thread.
-                finished.cancelled().await;
-            }
-        }
-        Ok(())
-    }
-
-    /// Frees the files that are kept in case their tenants return.
-    async fn trim_former_tenants(&self) {
-        for replica in self.list_replicas() {
-            if replica.get_owner().is_none()
-                && replica.count_excess_bytes() > 0
-                && !self.incoming_tenants.lock().contains_key(&replica.tenant)
-                && let Err(error) = replica.volume.trim_to_standby_budget().await
-            {
-                tracing::warn!(tenant = %replica.tenant, %error, "cannot trim a former tenant");
-            }
-        }
-    }
-
-    pub(crate) async fn run_cleanup(self: Arc<Self>) {
-        let mut due_at = Instant::now() + CLEANUP_INTERVAL;
-        loop {
-            sleep_until(self.get_next_tick(DISK_CHECK_INTERVAL)).await;
-            let missing_bytes = self.load.lock().missing_bytes;
-            if missing_bytes > BackgroundLimits::measure_fill_space(&self.options.data_dir) {
-                self.trim_former_tenants().await;
-            } else if Instant::now() < due_at {
-                continue;
-            }
-            due_at = Instant::now() + CLEANUP_INTERVAL;
-            if let Err(error) = self.delete_unused_directories().await {
-                tracing::warn!(%error, "cannot list the tenant directories");
             }
         }
     }

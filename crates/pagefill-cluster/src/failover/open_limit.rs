@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{ErrorKind, Node, RequestError};
+use crate::error::{ErrorKind, RequestError};
 
 /// Owner lookups may open this many tenants at once, whatever the scheduling delay.
 const GUARANTEED_OPEN_COUNT: usize = 32;
@@ -93,7 +93,7 @@ impl OpenLimit {
         admission
     }
 
-    async fn wait_for_admission(
+    pub(super) async fn wait_for_admission(
         &self,
         tenant: &TenantName,
         is_open: impl FnOnce() -> bool + Send + 'static,
@@ -106,23 +106,6 @@ impl OpenLimit {
             )));
         }
         Ok(admission)
-    }
-}
-
-impl Node {
-    /// Waits until a lookup may open `tenant`, for at most `OPEN_QUEUE_TIMEOUT`. Returns `None` if
-    /// `tenant` is open already.
-    pub(crate) async fn admit_open(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-    ) -> Result<Option<Arc<OpenAdmission>>, RequestError> {
-        if self.find_replica(tenant).is_some() {
-            return Ok(None);
-        }
-        let (node, name) = (self.clone(), tenant.clone());
-        let is_open = move || node.find_replica(&name).is_some();
-        let admission = self.open_limit.wait_for_admission(tenant, is_open).await?;
-        Ok(Some(admission))
     }
 }
 

@@ -1,0 +1,109 @@
+//! Moves every tenant off this server.
+
+use std::sync::Arc;
+
+use derive_new::new;
+use futures::{StreamExt, future::join_all, stream};
+use pagefill_format::{Seal, Successor};
+use pagefill_storage::CompactionGoal;
+
+use crate::{
+    balancing::group_selection::GroupSelector,
+    error::RequestError,
+    failover::{
+        group_change::GroupChanges, handover::Handovers, store_access::StoreAccess,
+        takeover::Takeovers,
+    },
+    maintenance::compaction::Compactions,
+    message::Reply,
+    placement::GroupPeers,
+    process::Process,
+    replication::{owner::Owner, replica::Replica, replica_table::ReplicaTable},
+};
+
+const HANDOVER_CONCURRENCY: usize = 64;
+const MAX_DRAIN_ROUND_COUNT: usize = 4;
+
+#[derive(new)]
+#[allow(clippy::too_many_arguments, reason = "one for each dependency")]
+pub(crate) struct Drain {
+    process: Arc<Process>,
+    replicas: Arc<ReplicaTable>,
+    compactions: Arc<Compactions>,
+    selector: Arc<GroupSelector>,
+    store_access: Arc<StoreAccess>,
+    handovers: Arc<Handovers>,
+    takeovers: Arc<Takeovers>,
+    group_changes: Arc<GroupChanges>,
+}
+
+impl Drain {
+    /// Hands a tenant to its standby or another server. With none left, the tenant is closed.
+    async fn release_tenant(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        owner: &Owner,
+    ) -> Result<(), RequestError> {
+        if let Some(successor) = self.store_access.choose_drain_successor(replica).await
+            && self
+                .handovers
+                .hand_over(owner, replica, &successor)
+                .await
+                .is_ok()
+        {
+            return Ok(());
+        }
+        if owner.stepped_down.is_cancelled() {
+            return Ok(());
+        }
+        let peers = self
+            .selector
+            .find_group(&replica.tenant, replica.get_size(), &GroupPeers::default())
+            .await;
+        if let Some(successor) = peers.standby {
+            return self.handovers.hand_over(owner, replica, &successor).await;
+        }
+        let _quiescence = self.handovers.quiesce(owner, replica).await?;
+        if !matches!(
+            self.handovers
+                .write_final_seal(owner, replica, Seal::new(Successor::Released), None, None)
+                .await,
+            Reply::Done
+        ) {
+            return Ok(());
+        }
+        // A seal in the tail would cost the next open a round trip.
+        self.compactions
+            .compact(owner, replica, CompactionGoal::Tail)
+            .await
+    }
+
+    pub async fn release_tenants(self: &Arc<Self>) -> Result<(), RequestError> {
+        self.process.draining.cancel();
+        let mut result = Ok(());
+        for _ in 0..MAX_DRAIN_ROUND_COUNT {
+            // A takeover that began before the drain finishes first.
+            let replicas = self.replicas.list_replicas();
+            join_all(
+                replicas
+                    .iter()
+                    .map(|replica| self.takeovers.wait_for_role(replica)),
+            )
+            .await;
+            let release = |(replica, owner): (Arc<Replica>, Arc<Owner>)| async move {
+                self.release_tenant(&replica, &owner).await
+            };
+            let results: Vec<_> = stream::iter(self.replicas.list_owners())
+                .map(release)
+                .buffer_unordered(HANDOVER_CONCURRENCY)
+                .collect()
+                .await;
+            result = results.into_iter().collect();
+            if result.is_ok() {
+                break;
+            }
+        }
+        self.group_changes.leave_groups().await;
+        result
+    }
+}

@@ -1,0 +1,262 @@
+//! Ends an owner's tenure, by handover or by a final seal.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use derive_new::new;
+use futures::future::{OptionFuture, join};
+use pagefill_format::{Epoch, NodeIdentity, Seal, TenantName};
+use pagefill_protocol::{Event, SealMode};
+use pagefill_sqlite::WriteGuard;
+use tokio::{
+    sync::RwLockWriteGuard,
+    task::JoinHandle,
+    time::{sleep, sleep_until, timeout},
+};
+
+use crate::{
+    error::{ErrorKind, RequestError},
+    execution::streams::Streams,
+    failover::store_access::{CHECK_INTERVAL, OWNER_PROBE_TIMEOUT, StoreAccess},
+    message::{Reply, TenantRequest},
+    peers::{Peers, request_lease::RequestLease},
+    process::Process,
+    replication::{
+        owner::{DURABILITY_TIMEOUT, Owner},
+        replica::Replica,
+        replica_table::ReplicaTable,
+    },
+    routing::routes::RouteTable,
+};
+
+/// Bounds the further wait for recent transactions: 8 s for the write lock, and 5 s after that.
+const RECENT_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(13);
+
+/// Before a handover, open transactions get this long to end while others may begin, and then
+/// this long while none may.
+const TRANSACTION_TIMEOUTS: [Duration; 2] =
+    [Duration::from_millis(4500), Duration::from_millis(500)];
+
+/// While it exists, no transaction begins.
+pub(crate) type Quiescence<'a> = (RwLockWriteGuard<'a, ()>, WriteGuard);
+
+#[derive(new)]
+pub(crate) struct Handovers {
+    process: Arc<Process>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    routes: Arc<RouteTable>,
+    store_access: Arc<StoreAccess>,
+}
+
+impl Handovers {
+    /// A replicated group commits without the store, so it keeps its write lock free until the store works.
+    async fn wait_for_store(
+        self: &Arc<Self>,
+        owner: &Owner,
+        replica: &Arc<Replica>,
+    ) -> Result<(), RequestError> {
+        if !(replica.get_route().ownership).is_some_and(|ownership| ownership.is_replicated) {
+            return Ok(());
+        }
+        let txid = owner.commits.lock().last_txid;
+        let wait = join(
+            self.store_access.wait_until_writable(replica),
+            owner.wait_until_stored(replica, txid),
+        );
+        match timeout(
+            DURABILITY_TIMEOUT,
+            owner.stepped_down.run_until_cancelled(wait),
+        )
+        .await
+        {
+            Ok(_) => Ok(()),
+            Err(_) => Err(ErrorKind::Unavailable.with_message(format!(
+                "the object store has not taken the writes of tenant {} in {DURABILITY_TIMEOUT:?}",
+                replica.tenant
+            ))),
+        }
+    }
+
+    /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
+    /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires once it is 5 s old.
+    pub async fn quiesce<'a>(
+        self: &Arc<Self>,
+        owner: &'a Owner,
+        replica: &Arc<Replica>,
+    ) -> Result<Quiescence<'a>, RequestError> {
+        self.wait_for_store(owner, replica).await?;
+        owner
+            .wait_for_transactions(TRANSACTION_TIMEOUTS[0], Streams::has_open_transaction)
+            .await;
+        let stream_guard = owner.get_sessions().stream_gate.write().await;
+        owner
+            .wait_for_transactions(TRANSACTION_TIMEOUTS[1], Streams::has_open_transaction)
+            .await;
+        let _expiry = owner.get_sessions().streams.expire_writers();
+        owner
+            .wait_for_transactions(RECENT_TRANSACTION_TIMEOUT, Streams::has_recent_transaction)
+            .await;
+        let write_guard = owner.write_access.lock().await?;
+        let txid = owner.commits.lock().last_txid;
+        match timeout(DURABILITY_TIMEOUT, owner.wait_until_stored(replica, txid)).await {
+            Ok(_) => Ok((stream_guard, write_guard)),
+            Err(_) => Err(ErrorKind::Unavailable.with_message(format!(
+                "the object store has not taken txid {txid} of tenant {} in {DURABILITY_TIMEOUT:?}",
+                replica.tenant
+            ))),
+        }
+    }
+
+    /// Keeps one task for each tenant that this server owns or is taking over, and that may need a successor.
+    pub async fn watch_owners(self: Arc<Self>) {
+        let mut tasks = BTreeMap::<TenantName, JoinHandle<_>>::new();
+        loop {
+            sleep_until(self.process.get_next_tick(CHECK_INTERVAL)).await;
+            tasks.retain(|_, task| !task.is_finished());
+            for replica in self.replicas.list_replicas() {
+                if (self.process.is_cut_off() && replica.get_owner().is_some())
+                    || replica.is_stalled()
+                {
+                    let entry = tasks.entry(replica.tenant.clone());
+                    entry.or_insert_with(|| self.process.spawn(self.clone().pass_on(replica)));
+                }
+            }
+        }
+    }
+
+    /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
+    async fn pass_on(self: Arc<Self>, replica: Arc<Replica>) {
+        let epoch = replica.log.get_position().epoch;
+        let mut successor = None;
+        if !self.process.is_cut_off() {
+            let mut is_cut_off = self.process.bucket_lease.is_cut_off.subscribe();
+            let search = async {
+                match self.store_access.find_successor_with_prefix(&replica).await {
+                    None => {
+                        self.store_access
+                            .find_successor_with_layer_access(&replica)
+                            .await
+                    }
+                    successor => successor,
+                }
+            };
+            successor = tokio::select! {
+                biased;
+                successor = search => successor,
+                _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => None,
+            };
+        }
+        if successor.is_none() && self.process.is_cut_off() {
+            successor = self.store_access.find_successor(&replica).await;
+        } else if successor.is_none() {
+            sleep(OWNER_PROBE_TIMEOUT).await;
+        }
+        let Some(successor) = successor else {
+            return;
+        };
+        if replica.get_owner().is_some() || replica.is_stalled() {
+            _ = self.request_succession(&replica, epoch, &successor).await;
+        }
+    }
+
+    /// Asks `successor` to end `epoch`, which this server owns or is trying to end.
+    async fn request_succession(
+        &self,
+        replica: &Replica,
+        mut epoch: Epoch,
+        successor: &NodeIdentity,
+    ) -> Result<(), RequestError> {
+        loop {
+            let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
+            let route = match self.peers.call_live(successor, request).await? {
+                Reply::Route(route) if route.position.epoch > epoch => route,
+                _ => {
+                    return Err(ErrorKind::Unavailable.with_message(format!(
+                        "server {} declined tenant {}",
+                        successor.id, replica.tenant
+                    )));
+                }
+            };
+            epoch = route.position.epoch;
+            // Otherwise a seal of this server has won, which it may be unable to read.
+            if route.get_owner() != Some(&self.process.identity) {
+                self.routes.learn_route(&replica.tenant, route);
+                replica.driver.handle_event(Event::EpochBegun(epoch));
+                return Ok(());
+            }
+        }
+    }
+
+    /// Passes the tenant to `successor`. Writes wait for one round trip, and none fails.
+    pub async fn hand_over(
+        self: &Arc<Self>,
+        owner: &Owner,
+        replica: &Arc<Replica>,
+        successor: &NodeIdentity,
+    ) -> Result<(), RequestError> {
+        let _quiescence = self.quiesce(owner, replica).await?;
+        match owner.stepped_down.is_cancelled() {
+            true => Ok(()),
+            false => {
+                self.request_succession(replica, owner.get_epoch(), successor)
+                    .await
+            }
+        }
+    }
+
+    /// Steps down, and ends the epoch with a seal that names no owner. The caller has quiesced.
+    ///
+    /// With `expected_epoch`, the seal is sent in no other epoch. With the `lease` of a request, it
+    /// is begun only under that lease, and no member confirms a read until it is decided.
+    /// Returns `Reply::Done` if the seal has won, `Reply::Refused` if it was never sent, and
+    /// otherwise `Reply::Interrupted`. No error can follow a seal that may be in the log.
+    pub async fn write_final_seal(
+        &self,
+        owner: &Owner,
+        replica: &Replica,
+        seal: Seal,
+        expected_epoch: Option<Epoch>,
+        lease: Option<&Arc<RequestLease>>,
+    ) -> Reply {
+        let suspension = OptionFuture::from(lease.map(|_| owner.suspend_peer_reads()));
+        let Ok(_writer_guard) = suspension.await.transpose() else {
+            return Reply::Refused;
+        };
+        let _forwarded_write = match lease {
+            Some(lease) => match owner.register_write(&self.peers, lease, false).await {
+                None => return Reply::Refused,
+                registration => registration,
+            },
+            None => None,
+        };
+        let lease = lease.map(|lease| &**lease);
+        let seal = async {
+            // The machine writes one seal at a time, and the owner may be changing its group.
+            while !owner.stepped_down.is_cancelled() {
+                let (epoch, nonce) = (owner.get_epoch(), fastrand::u64(..));
+                if expected_epoch.is_some_and(|expected| expected != epoch)
+                    || lease.is_some_and(|lease| !lease.is_valid())
+                {
+                    break;
+                }
+                let seal = Seal {
+                    nonce,
+                    ..seal.clone()
+                };
+                match replica
+                    .driver
+                    .begin_seal(epoch, seal, SealMode::Final, None, lease)
+                    .await
+                {
+                    Ok(true) => return Reply::Done,
+                    _ if owner.stepped_down.is_cancelled() => return Reply::Interrupted,
+                    _ => sleep(Duration::from_millis(10)).await,
+                }
+            }
+            Reply::Refused
+        };
+        timeout(DURABILITY_TIMEOUT, seal)
+            .await
+            .unwrap_or(Reply::Interrupted)
+    }
+}

@@ -1,0 +1,22 @@
+//! The cluster's keys and their rotation.
+
+pub(crate) mod retirement;
+pub(crate) mod ring;
+pub(crate) mod rotation;
+
+use std::sync::Arc;
+
+use derive_new::new;
+
+use crate::{keys::ring::KeyRing, membership::registry::Registry, peers::Peers, process::Process};
+
+/// Reloads and retires keys, without cutting a server off from its peers.
+#[derive(new)]
+#[new(visibility = "pub(crate)")]
+pub struct KeyRotation {
+    process: Arc<Process>,
+    registry: Arc<Registry>,
+    peers: Arc<Peers>,
+    /// Absent if the transport needs no keys.
+    ring: Option<Arc<KeyRing>>,
+}

@@ -1,0 +1,35 @@
+//! What a request's token permits.
+
+use std::time::Duration;
+
+use pagefill_sql::{Access, ClientProfile};
+use serde::{Deserialize, Serialize};
+
+use crate::transport::tls::KeyId;
+
+/// A token from further in the future is refused, since a revocation would not cover it.
+pub(crate) const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub access: Access,
+    /// The token's Unix issue time, or 0 if it states none. `None` if no token is required.
+    pub issued_at_ms: Option<u64>,
+    /// The key that signed the token. Protocol version 2 lacks it, so it is sent after the message.
+    #[serde(skip)]
+    pub key_id: Option<KeyId>,
+    /// Set by the endpoint. It reaches other servers inside the encoded requests.
+    #[serde(skip)]
+    pub profile: ClientProfile,
+}
+
+impl From<Access> for Grant {
+    fn from(access: Access) -> Self {
+        Self {
+            access,
+            issued_at_ms: None,
+            key_id: None,
+            profile: ClientProfile::default(),
+        }
+    }
+}

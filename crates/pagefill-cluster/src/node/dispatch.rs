@@ -1,0 +1,239 @@
+//! Passes each peer request to its subsystem.
+
+use std::{panic::AssertUnwindSafe, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use pagefill_format::TenantName;
+use pagefill_storage::run_blocking;
+use pagefill_volume::Volume;
+use tokio::{task::JoinHandle, time::Instant};
+
+use crate::{
+    error::{ErrorKind, RequestError},
+    execution::metering::is_spool_read,
+    message::{
+        Reply, Request, TenantRequest,
+        wire::{Message, Response},
+    },
+    node::Node,
+    peers::{
+        inbound::Dispatcher,
+        request_lease::{LeaseGrantor, RequestLease},
+    },
+    placement::Load,
+    transport::MessageHandler,
+};
+
+impl Node {
+    async fn handle_request(
+        self: &Arc<Self>,
+        request: Request,
+        lease: Arc<RequestLease>,
+    ) -> Result<Reply, RequestError> {
+        if request.needs_lease() && !lease.wait_until_valid().await {
+            return Ok(Reply::Refused);
+        }
+        match request {
+            Request::Drain => {
+                self.drain.release_tenants().await?;
+                self.successor_requests.release_write_ahead_log().await?
+            }
+            Request::ReplacePeer(peer) => self.group_changes.replace_peer(&peer).await,
+            Request::Relay(peer, tenant, request) => {
+                let grantor = LeaseGrantor::for_relay(&self.peers, lease);
+                return Ok(grantor.relay(&peer, request.address(&tenant)).await);
+            }
+            Request::DescribeNode => {
+                let (failover_count, recent_failovers) = self.takeovers.list_failovers();
+                return Ok(Reply::Node {
+                    load: self.balancer.measure_load(),
+                    failover_count,
+                    recent_failovers,
+                });
+            }
+            Request::ProbeRead => return Ok(self.store_access.answer_read_probe().await),
+            Request::ListRoutes => return Ok(Reply::Routes(self.replicas.list_owned_routes())),
+            Request::ListOwnedTenants => {
+                return Ok(Reply::Tenants(self.status.list_owned_tenants().await));
+            }
+            Request::RelayListOwnedTenants(_) => return Ok(Reply::Refused),
+            Request::Tenant(tenant, request) => {
+                return Box::pin(self.handle_tenant_request(&tenant, *request, &lease)).await;
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    async fn handle_tenant_request(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        request: TenantRequest,
+        lease: &Arc<RequestLease>,
+    ) -> Result<Reply, RequestError> {
+        let arrived_at = Instant::now();
+        Ok(match request {
+            TenantRequest::Read {
+                pipeline,
+                known_route,
+            } => {
+                let is_spool_read = is_spool_read(&pipeline);
+                let read = self.replication.run_with_store(self.executor.handle_read(
+                    tenant,
+                    pipeline,
+                    known_route,
+                ));
+                self.meter
+                    .record_request(tenant, arrived_at, is_spool_read, read.await)?
+            }
+            TenantRequest::Execute { pipeline, attempt } => {
+                let is_spool_read = is_spool_read(&pipeline);
+                let result = self
+                    .executor
+                    .handle_execute(tenant, pipeline, attempt, lease)
+                    .await;
+                self.meter
+                    .record_request(tenant, arrived_at, is_spool_read, result)?
+            }
+            TenantRequest::Acquire {
+                prefetch,
+                known_route,
+            } => {
+                self.replication
+                    .run_with_store(self.owner_lookups.handle_acquire(
+                        tenant,
+                        prefetch,
+                        known_route,
+                    ))
+                    .await?
+            }
+            TenantRequest::TakeOver { epoch } => {
+                self.takeovers
+                    .answer_succession_request(tenant, epoch)
+                    .await?
+            }
+            // It names no outage and may be late. Its sender's last candidate is the sender itself.
+            TenantRequest::AcceptDataLoss => Reply::Refused,
+            TenantRequest::Group(sender, request) => Reply::Group(
+                self.replication
+                    .get_driver(tenant)
+                    .answer_request(sender, request)
+                    .await,
+            ),
+            TenantRequest::Donate { epoch, member } => self
+                .replication
+                .answer_donation_request(tenant, epoch, member),
+            TenantRequest::Follow(update) => self.follower.apply_update(tenant, update).await?,
+            TenantRequest::ReadWorkingSet(read) => {
+                self.follower.read_working_set(tenant, read).await
+            }
+            TenantRequest::LoadWorkingSet { hot_pages } => {
+                self.follower.load_working_set(tenant, hot_pages).await?
+            }
+            TenantRequest::AnnounceRoute(route) => {
+                self.replication.record_replicated_role(tenant, &route);
+                self.routes.learn_route(tenant, route);
+                Reply::Done
+            }
+            TenantRequest::NoteCommit(notice) => {
+                self.replication.get_driver(tenant).note_commit(notice);
+                Reply::Done
+            }
+            TenantRequest::ProbeWrite => self.store_access.answer_write_probe(tenant).await,
+            TenantRequest::ProbeLayerWrite => {
+                self.store_access.answer_layer_write_probe(tenant).await
+            }
+            TenantRequest::ProbePrefixReads => {
+                self.store_access.answer_prefix_read_probe(tenant).await
+            }
+            TenantRequest::GetRoute => self
+                .routes
+                .get_route(tenant)
+                .map_or(Reply::Refused, Reply::Route),
+            TenantRequest::CountLocalPages => {
+                let directory = self.process.get_tenant_directory(tenant);
+                Reply::PageCount(match self.replicas.find_replica(tenant) {
+                    Some(replica) => replica.volume.count_present_pages(),
+                    None => run_blocking(move || Volume::count_stored_pages(&directory)).await,
+                })
+            }
+            TenantRequest::GetStatus => self.status.answer_status_request(tenant).await,
+            TenantRequest::Operate(operation) => {
+                self.owner_operations
+                    .perform_operation(tenant, operation, lease)
+                    .await?
+            }
+            TenantRequest::Restore(attempt, target) => {
+                self.owner_operations
+                    .perform_restore(tenant, attempt, target, lease)
+                    .await?
+            }
+            TenantRequest::Delete(attempt) => {
+                self.owner_operations
+                    .perform_deletion(tenant, attempt, lease)
+                    .await?
+            }
+        })
+    }
+
+    async fn handle_command(&self, message: Message) -> Response {
+        match message {
+            Message::ListKeys => Response::Keys(self.keys.list_key_ids()),
+            Message::ReloadKeys => match self.keys.reload_keys().await {
+                Ok(()) => Response::Keys(self.keys.list_key_ids()),
+                Err(error) => Response::from_error(error),
+            },
+            Message::RefreshManifest(tenant) => {
+                (self.owner_operations.refresh_manifest(&tenant).await)
+                    .map_or_else(Response::from_error, |()| Response::Done)
+            }
+            Message::ReportUsage(tenant) => (self.usage.report_usage(tenant.as_ref()).await)
+                .map_or_else(Response::from_error, Response::TenantSizes),
+            Message::RequestTenant {
+                target,
+                load,
+                mean_cost,
+            } => (self.balancer.offer_tenant(target, load, mean_cost))
+                .map_or(Response::Done, |(tenant, load)| {
+                    Response::MovePlanned(tenant, load)
+                }),
+            message => unreachable!("`Peers` answers {message:?}"),
+        }
+    }
+}
+
+impl Dispatcher for Node {
+    fn report_load(&self) -> Option<Load> {
+        self.balancer.report_load()
+    }
+
+    fn spawn_handler(
+        self: Arc<Self>,
+        request: Request,
+        lease: Arc<RequestLease>,
+    ) -> JoinHandle<Reply> {
+        tokio::spawn(async move {
+            // A panic is final for the request: a retry in a new epoch would only panic again.
+            let result = AssertUnwindSafe(self.handle_request(request, lease))
+                .catch_unwind()
+                .await;
+            let report_panic = |_| {
+                Err(ErrorKind::OutcomeUnknown
+                    .with_message("the server failed while it ran the request"))
+            };
+            result
+                .unwrap_or_else(report_panic)
+                .unwrap_or_else(Reply::Failed)
+        })
+    }
+
+    fn answer_command(self: Arc<Self>, message: Message) -> BoxFuture<'static, Response> {
+        Box::pin(async move { self.handle_command(message).await })
+    }
+}
+
+impl MessageHandler for Node {
+    fn answer_message(&self, message: Bytes) -> impl Future<Output = Bytes> + Send + use<> {
+        self.handle_message(message)
+    }
+}

@@ -1,0 +1,240 @@
+//! The server: its subsystems and its life cycle.
+
+pub(crate) mod composition;
+pub(crate) mod dispatch;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, future::join_all};
+use pagefill_format::TenantName;
+use pagefill_hrana::PipelineRequest;
+use pagefill_store::Store;
+
+use crate::{
+    admin::{
+        drain::Drain, owner_operations::OwnerOperations, servers::ServerCommands,
+        tenant_status::StatusReports, tenants::TenantCommands, usage::UsageReports,
+    },
+    balancing::Balancer,
+    error::{RequestError, StartError},
+    execution::{Executor, metering::UsageMeter},
+    failover::{
+        group_change::GroupChanges, handover::Handovers, owner_lookup::OwnerLookups,
+        store_access::StoreAccess, successor_requests::SuccessorRequests, takeover::Takeovers,
+    },
+    keys::{
+        KeyRotation,
+        ring::{KeyRing, KeySource},
+    },
+    maintenance::{collection::Collector, compaction::Compactions, fill::Fills},
+    membership::{settings::Settings, version::WriteVersion},
+    message::{grant::Grant, wire::Message, workload::ParsedPipeline},
+    options::NodeOptions,
+    peers::Peers,
+    process::Process,
+    registration::Registration,
+    replication::{
+        Replication, leases::LeaseRenewal, replica_table::ReplicaTable, wal::mark::MarkWriter,
+    },
+    routing::{Router, routes::RouteTable},
+    standby::{Follower, updates::StandbyUpdates},
+    transport::{Transport, socket::bind_listener, tcp::TcpTransport},
+};
+
+/// After the handovers, peers have this long to learn the new routes from this server.
+const SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
+
+/// A server. Its public fields are the operator's interface.
+pub struct Node {
+    pub versions: Arc<WriteVersion>,
+    pub settings: Arc<Settings>,
+    pub keys: Arc<KeyRotation>,
+    pub takeovers: Arc<Takeovers>,
+    pub status: Arc<StatusReports>,
+    pub servers: Arc<ServerCommands>,
+    pub tenants: Arc<TenantCommands>,
+    pub usage: Arc<UsageReports>,
+    process: Arc<Process>,
+    peers: Arc<Peers>,
+    replicas: Arc<ReplicaTable>,
+    routes: Arc<RouteTable>,
+    router: Arc<Router>,
+    replication: Arc<Replication>,
+    lease_renewal: Arc<LeaseRenewal>,
+    registration: Arc<Registration>,
+    meter: Arc<UsageMeter>,
+    executor: Arc<Executor>,
+    fills: Arc<Fills>,
+    compactions: Arc<Compactions>,
+    collector: Arc<Collector>,
+    balancer: Arc<Balancer>,
+    store_access: Arc<StoreAccess>,
+    handovers: Arc<Handovers>,
+    successor_requests: Arc<SuccessorRequests>,
+    group_changes: Arc<GroupChanges>,
+    owner_lookups: Arc<OwnerLookups>,
+    standby_updates: Arc<StandbyUpdates>,
+    follower: Arc<Follower>,
+    drain: Arc<Drain>,
+    owner_operations: Arc<OwnerOperations>,
+}
+
+impl Node {
+    /// Listens for peers and joins the cluster. Peers must have a key in common.
+    pub async fn start(
+        store: Store,
+        options: NodeOptions,
+        keys: Arc<dyn KeySource>,
+    ) -> Result<Arc<Self>, StartError> {
+        let key_ring = Arc::new(KeyRing::load(keys).map_err(StartError::Keys)?);
+        let reject = |cause: String| StartError::PeerListener {
+            address: options.peer_listen,
+            cause,
+        };
+        let listener =
+            bind_listener(options.peer_listen).map_err(|error| reject(error.to_string()))?;
+        let bound = listener
+            .local_addr()
+            .map_err(|error| reject(error.to_string()))?;
+        let address = match &options.advertise {
+            Some(address)
+                if address
+                    .rsplit_once(':')
+                    .is_some_and(|(_, port)| port.parse::<u16>().is_ok()) =>
+            {
+                address.clone()
+            }
+            Some(host) => format!("{host}:{}", bound.port()),
+            None if bound.ip().is_unspecified() => {
+                return Err(reject("a wildcard address needs --advertise".to_owned()));
+            }
+            None => bound.to_string(),
+        };
+        let transport = Arc::new(
+            TcpTransport::new(key_ring.clone()).map_err(|error| reject(error.to_string()))?,
+        );
+        let node = Self::compose(
+            store,
+            options.clone(),
+            address,
+            transport.clone(),
+            Some(key_ring),
+        )?;
+        transport
+            .serve(listener, node.clone())
+            .map_err(|error| reject(error.to_string()))?;
+        node.join().await?;
+        Ok(node)
+    }
+
+    /// Creates a server that `transport` reaches at `address`. It takes part in nothing until `join`.
+    pub fn new(
+        store: Store,
+        options: NodeOptions,
+        address: String,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Arc<Self>, StartError> {
+        Self::compose(store, options, address, transport, None)
+    }
+
+    /// Checks the store, registers this server and starts its background work.
+    ///
+    /// It waits out a slow store, to which an exit and a restart would only add load.
+    pub async fn join(self: &Arc<Self>) -> Result<(), StartError> {
+        let store = &self.process.store;
+        (store.run_without_timeouts(store.check_requirements())).await?;
+        let register = async {
+            let mark_writer = MarkWriter::open(store, &self.process.identity.id).await?;
+            tokio::try_join!(biased; self.keys.record_key_order(), self.registration.register(), self.lease_renewal.renew_bucket_lease(store).err_into())?;
+            // A duplicate of this server must be refused before it replaces the log's mark.
+            tokio::try_join!(biased; self.settings.join_settings().err_into(), self.replication.open_write_ahead_log(mark_writer).err_into()).map(drop)
+        };
+        let (result, ()) =
+            tokio::join!(biased; store.run_without_timeouts(register), store.warm_connections());
+        if let Err(error) = result {
+            self.registration.deregister().await;
+            self.process.stopping.cancel();
+            return Err(error);
+        }
+        let recovered_epochs = self.replication.wal.list_epochs();
+        self.balancer.update_load();
+        self.process.joined.cancel();
+        // Lower layers hold it weakly, and it runs until it stops, whoever else holds it.
+        let node = self.clone();
+        self.process
+            .spawn(std::future::pending().map(move |()| drop(node)));
+        self.spawn_background_tasks(recovered_epochs);
+        self.registration.notify_members(Message::Join).await;
+        Ok(())
+    }
+
+    /// Hands every tenant over and leaves the cluster. Requests are still routed afterwards.
+    pub async fn shut_down(self: &Arc<Self>) {
+        self.shut_down_with(async {}).await
+    }
+
+    /// Like `shut_down`, and runs `drain_clients` after the handovers, while this server is a member.
+    pub async fn shut_down_with(self: &Arc<Self>, drain_clients: impl Future<Output = ()>) {
+        if let Err(error) = self.drain.release_tenants().await {
+            tracing::warn!(%error, "not every tenant was handed over; the rest fail over");
+        }
+        drain_clients.await;
+        self.registration.deregister().await;
+        tokio::time::sleep(SHUTDOWN_DELAY).await;
+        if let Err(error) = self.meter.flush_usage().await {
+            tracing::warn!(%error, "the last minute of usage is lost");
+        }
+        join_all(
+            self.replicas
+                .list_replicas()
+                .iter()
+                .map(|replica| self.replication.close_replica(replica, true)),
+        )
+        .await;
+        self.process.stopping.cancel();
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.process.is_ready()
+    }
+
+    /// Returns once this server can no longer be a member. It must then shut down.
+    pub async fn wait_for_eviction(&self) -> Arc<StartError> {
+        self.process.eviction.wait().await.clone()
+    }
+
+    /// Returns the time of the store's clock, which labels commits.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.process.store.get_unix_time_ms()
+    }
+
+    /// Executes a pipeline on whichever server can, and returns the JSON encoding of its response.
+    pub async fn execute(
+        &self,
+        tenant: &TenantName,
+        request: PipelineRequest,
+        grant: impl Into<Grant>,
+    ) -> Result<Bytes, RequestError> {
+        let grant = grant.into();
+        let pipeline = ParsedPipeline::new(request, grant.profile).await?;
+        self.execute_parsed(tenant, &pipeline, grant).await
+    }
+
+    /// Like `execute`. The pipeline is encoded only if it goes to another server.
+    pub async fn execute_parsed(
+        &self,
+        tenant: &TenantName,
+        pipeline: &ParsedPipeline,
+        grant: Grant,
+    ) -> Result<Bytes, RequestError> {
+        self.router.execute_parsed(tenant, pipeline, grant).await
+    }
+
+    /// Answers a message from another server's `Transport::call`.
+    ///
+    /// A transport calls this in the order in which messages arrive, and may poll the futures in any order.
+    pub fn handle_message(&self, message: Bytes) -> impl Future<Output = Bytes> + Send + use<> {
+        self.peers.handle_message(message)
+    }
+}

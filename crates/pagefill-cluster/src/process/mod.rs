@@ -1,0 +1,90 @@
+//! This server process: its identity, options, store and life cycle. Every subsystem has it.
+
+pub(crate) mod bucket_lease;
+pub(crate) mod data_directory;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use pagefill_format::{NodeIdentity, TenantName};
+use pagefill_store::Store;
+use tokio::{sync::SetOnce, task::JoinHandle, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+use crate::{error::StartError, options::NodeOptions, process::bucket_lease::BucketLease};
+
+pub(crate) struct Process {
+    pub identity: NodeIdentity,
+    pub options: NodeOptions,
+    pub store: Store,
+    pub bucket_lease: BucketLease,
+    pub started_at: Instant,
+    pub joined: CancellationToken,
+    pub draining: CancellationToken,
+    pub stopping: CancellationToken,
+    /// Why this server had to leave the cluster.
+    pub eviction: SetOnce<Arc<StartError>>,
+}
+
+impl Process {
+    pub fn new(store: Store, options: NodeOptions, address: String) -> Result<Self, StartError> {
+        Ok(Self {
+            identity: NodeIdentity {
+                id: options.node_id.clone(),
+                incarnation: fastrand::u64(..),
+                rack: options.rack.clone(),
+                address,
+            },
+            options,
+            bucket_lease: BucketLease::new(&store)?,
+            store,
+            started_at: Instant::now(),
+            joined: CancellationToken::new(),
+            draining: CancellationToken::new(),
+            stopping: CancellationToken::new(),
+            eviction: SetOnce::new(),
+        })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.is_draining() && !self.is_cut_off()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.is_cancelled()
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        *self.bucket_lease.is_cut_off.borrow()
+    }
+
+    pub fn has_store_access(&self) -> bool {
+        self.bucket_lease.is_live() && !self.is_cut_off()
+    }
+
+    /// Runs `task` until the server stops.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
+        tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task))
+    }
+
+    /// Returns the next multiple of `interval` since the server's start. Periodic checks that wait for
+    /// it share one wakeup, and wakeups are most of an idle server's CPU time.
+    pub fn get_next_tick(&self, interval: Duration) -> Instant {
+        let tick_count = self.started_at.elapsed().as_nanos() / interval.as_nanos() + 1;
+        self.started_at + Duration::from_nanos((tick_count * interval.as_nanos()) as u64)
+    }
+
+    pub fn get_tenants_directory(&self) -> PathBuf {
+        self.options.data_dir.join("tenants")
+    }
+
+    pub fn get_tenant_directory(&self, tenant: &TenantName) -> PathBuf {
+        self.get_tenants_directory().join(tenant.as_str())
+    }
+
+    pub fn get_scratch_directory(&self) -> PathBuf {
+        self.options.data_dir.join("scratch")
+    }
+}

@@ -1,0 +1,129 @@
+//! Opens and closes replicas.
+
+use std::sync::{Arc, Weak};
+
+use pagefill_format::TenantName;
+use pagefill_sqlite::Database;
+use pagefill_storage::{Log, LogObserver, TenantBucket};
+use pagefill_store::Priority;
+use pagefill_volume::Volume;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{
+    error::RequestError,
+    extensions::Extensions,
+    message::route::Route,
+    replication::{
+        Replication, follower_state::FollowerState, replica::Replica, replica_table::FailedOpen,
+    },
+};
+
+impl Replication {
+    /// Returns the replica, opening it in one round trip if needed. It may be behind the log.
+    pub async fn open_replica(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        priority: Priority,
+    ) -> Result<Arc<Replica>, RequestError> {
+        match self.replicas.find_replica(tenant) {
+            Some(replica) if replica.is_deleted() => self.close_replica(&replica, false).await,
+            Some(replica) => return Ok(replica),
+            None => {}
+        }
+        let arrived_at = Instant::now();
+        let mut last_failure = self.replicas.lock_directory(tenant).await;
+        if let Some(replica) = self.replicas.find_replica(tenant) {
+            return Ok(replica);
+        }
+        if let Some(failure) =
+            (last_failure.as_ref()).filter(|failure| failure.applies_to(arrived_at))
+        {
+            return Err(failure.error.clone());
+        }
+        let started_at = Instant::now();
+        let result = self.create_replica(tenant, priority).await;
+        *last_failure = result.clone().err().map(|error| FailedOpen {
+            error,
+            started_at,
+            ended_at: Instant::now(),
+        });
+        result
+    }
+
+    /// The caller holds the lock of the tenant's directory.
+    async fn create_replica(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        priority: Priority,
+    ) -> Result<Arc<Replica>, RequestError> {
+        let log = Arc::new(
+            Log::open_for_serving(TenantBucket::new(&self.process.store, tenant), priority).await?,
+        );
+        let volume = Volume::open(
+            self.process.get_tenant_directory(tenant),
+            log.clone(),
+            self.background_limits.clone(),
+        )
+        .await?;
+        let tail_length_hint = log.lock_head().manifest.tail_length_hint;
+        let replica = Arc::new(Replica {
+            tenant: tenant.clone(),
+            log,
+            database: Database::new(volume.clone(), self.process.options.get_database_options()),
+            volume,
+            key_ring: self.key_ring.clone(),
+            driver: self.get_driver(tenant),
+            owner: Mutex::default(),
+            follower: FollowerState::new().into(),
+            follower_wakeup: Notify::new(),
+            upkeep_due: Notify::new(),
+            role_changed: Notify::new(),
+            last_store_error: Mutex::default(),
+            probe_window: u64::from(tail_length_hint).into(),
+            probes: Mutex::default(),
+
+            request_count: 0.into(),
+            requests_per_second: 0.into(),
+            extensions: Extensions::default(),
+            closing: self.process.stopping.child_token(),
+        });
+        replica
+            .log
+            .set_observer(Arc::downgrade(&replica) as Weak<dyn LogObserver>);
+        replica
+            .driver
+            .attach_replica(&replica, &replica.log.lock_head());
+        self.replicas.insert_replica(replica.clone());
+        if let Some(tasks) = self.tasks.upgrade() {
+            tasks.spawn_replica_tasks(&replica);
+        }
+        Ok(replica)
+    }
+
+    /// Closes `replica` in the background, and deletes its files.
+    pub fn spawn_closure(self: &Arc<Self>, replica: Arc<Replica>) {
+        let replication = self.clone();
+        self.process
+            .spawn(async move { replication.close_replica(&replica, false).await });
+    }
+
+    pub async fn close_replica(&self, replica: &Arc<Replica>, keeps_files: bool) {
+        let _directory = self.replicas.lock_directory(&replica.tenant).await;
+        if self
+            .replicas
+            .find_replica(&replica.tenant)
+            .is_some_and(|current| Arc::ptr_eq(&current, replica))
+        {
+            replica.closing.cancel();
+            replica.driver.detach_replica(replica);
+            self.replicas.remove_replica(&replica.tenant);
+            // The route table may lack the log's last seal, and still name this server as the owner.
+            let route = Route::from(&replica.log.lock_head().state);
+            if route.supersedes(self.routes.get_route(&replica.tenant).as_ref()) {
+                self.routes.learn_route(&replica.tenant, route);
+            }
+            replica.volume.close(keeps_files).await;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Decides whether this server serves a request that any server may get.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefill_format::{Epoch, TenantName};
+
+use crate::{
+    error::RequestError,
+    message::{Reply, route::Route},
+    replication::{Replication, owner::Owner, replica::Replica},
+};
+
+const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Replication {
+    /// Returns a redirect or a refusal if this server is not the owner and should not open the tenant.
+    pub fn find_redirect(&self, tenant: &TenantName, known_route: Option<&Route>) -> Option<Reply> {
+        if self.replicas.find_owner(tenant).is_some() {
+            return None;
+        }
+        self.routes
+            .get_route(tenant)
+            .filter(|route| route.supersedes(known_route))
+            .filter(|route| {
+                route
+                    .get_owner()
+                    .is_some_and(|owner| *owner != self.process.identity)
+            })
+            .map(Reply::Route)
+            .or_else(|| {
+                let is_yielding = self
+                    .replicas
+                    .find_replica(tenant)
+                    .is_some_and(|replica| replica.driver.is_yielding());
+                (is_yielding || !self.process.is_ready()).then_some(Reply::Refused)
+            })
+    }
+
+    /// Runs a request that any server may answer, and refuses it if this one stops or is cut off from the store.
+    pub async fn run_with_store(
+        &self,
+        request: impl Future<Output = Result<Reply, RequestError>>,
+    ) -> Result<Reply, RequestError> {
+        tokio::select! {
+            biased;
+            result = request => result,
+            () = self.wait_for_cut_off() => Ok(Reply::Refused),
+            // A replica that opens from now on runs none of its tasks.
+            () = self.process.stopping.cancelled() => Ok(Reply::Refused),
+        }
+    }
+
+    /// Returns once this server is cut off from the store, and a request that needs no store has had time to end.
+    pub async fn wait_for_cut_off(&self) {
+        let mut is_cut_off = self.process.bucket_lease.is_cut_off.subscribe();
+        _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off).await;
+        // An owner's group can still confirm a read of local pages.
+        tokio::time::sleep(CUT_OFF_TIMEOUT).await;
+    }
+
+    /// Fails with the reply for a request that only the owner of `epoch` may execute.
+    pub fn find_owner_of_epoch(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+    ) -> Result<(Arc<Replica>, Arc<Owner>), Box<Reply>> {
+        let found =
+            (self.replicas.find_owner(tenant)).filter(|(_, owner)| owner.get_epoch() == epoch);
+        found.ok_or_else(|| self.routes.redirect_attempt(tenant, epoch).into())
+    }
+}

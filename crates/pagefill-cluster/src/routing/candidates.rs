@@ -1,0 +1,257 @@
+//! Tries a tenant's servers in order, and hedges to the next when one falls silent.
+
+use std::{future::ready, pin::pin, time::Duration};
+
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{Fuse, FusedFuture},
+    stream::FuturesUnordered,
+};
+use pagefill_format::{NodeIdentity, Ownership, TenantName};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    error::RequestError,
+    message::{Reply, Request, TenantRequest, route::Route},
+    peers::failure_detector::FAILURE_TIMEOUT,
+    placement::rank_members,
+    routing::{Router, crash_limit::TrackedSql},
+    transport::CallError,
+};
+
+/// Passing over a standby or a later candidate makes another server open the tenant. That adds load
+/// to a cluster that may only be slow, so it takes this much silence plus the ping jitter margin.
+const FALLBACK_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_CANDIDATE_COUNT: usize = 8;
+/// While a fallback candidate has a request, its router pings a replicated group's owner this often.
+const OWNER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Logs, at debug level, a request that was also sent to a server after its first candidate.
+pub(crate) fn log_rerouted_request(
+    request: &Request,
+    server: &NodeIdentity,
+    [started_at, sent_at]: [Instant; 2],
+) {
+    if let Request::Tenant(tenant, _) = request {
+        let [detection_ms, call_ms] =
+            [sent_at - started_at, sent_at.elapsed()].map(|time| time.as_micros() as f64 / 1000.0);
+        tracing::debug!(target: "pagefill_cluster::request_log", %tenant, server = server.id, detection_ms, call_ms, "rerouted request");
+    }
+}
+
+/// A call's result, its peer and the time at which it was sent.
+type FinishedCall = (Result<Reply, CallError>, NodeIdentity, Instant);
+
+impl Router {
+    /// Returns the servers to try in order: the owner, its standby, its witness, and then the members by rank.
+    pub(super) fn iter_candidates(
+        &self,
+        tenant: &TenantName,
+        route: Option<&Route>,
+    ) -> impl Iterator<Item = NodeIdentity> + Send {
+        let named: Vec<_> = route
+            .into_iter()
+            .flat_map(|route| &route.ownership)
+            .flat_map(Ownership::iter_members)
+            .cloned()
+            .collect();
+        let ranked = std::iter::once(named.clone()).flat_map(move |named| {
+            let members = self.registry.get_members();
+            let mut ranked: Vec<_> = rank_members(&members, tenant)
+                .into_iter()
+                .filter(|member| !named.contains(member))
+                .collect();
+            ranked.truncate(8 * MAX_CANDIDATE_COUNT);
+            ranked.sort_by_cached_key(|member| self.peers.get_silence(member) >= FAILURE_TIMEOUT);
+            // This server comes last at the latest, in case it is the only one left.
+            let others = ranked.into_iter().take(MAX_CANDIDATE_COUNT).cloned();
+            others
+                .chain([self.process.identity.clone()])
+                .collect::<Vec<_>>()
+        });
+        named.into_iter().chain(ranked)
+    }
+
+    /// Returns the reply to the call of `candidate` among `calls`, unless that call fails or is
+    /// refused, or `candidate` stays silent for `FAILURE_TIMEOUT`.
+    async fn wait_for_slow_candidate(
+        &self,
+        candidate: &NodeIdentity,
+        calls: impl Stream<Item = FinishedCall> + Unpin,
+    ) -> Option<Reply> {
+        let mut candidate_calls = calls.filter(|(_, peer, _)| ready(peer == candidate));
+        tokio::select! {
+            biased;
+            finished = candidate_calls.next() => match finished? {
+                (Ok(Reply::Failed(_) | Reply::Refused) | Err(_), ..) => None,
+                (Ok(reply), ..) => Some(reply),
+            },
+            () = self.peers.wait_for_silence(candidate, FAILURE_TIMEOUT) => None,
+        }
+    }
+
+    /// Returns `owner` once it answers a ping. It never returns for `None`.
+    async fn wait_for_owner_return(&self, owner: Option<&NodeIdentity>) -> NodeIdentity {
+        let Some(owner) = owner else {
+            return std::future::pending().await;
+        };
+        loop {
+            sleep(OWNER_RETRY_INTERVAL).await;
+            if self.peers.probe(owner, FAILURE_TIMEOUT).await.is_some() {
+                return owner.clone();
+            }
+        }
+    }
+
+    /// `sql` is present if `request` makes `peer` run a client's SQL.
+    async fn call_candidate(
+        &self,
+        peer: &NodeIdentity,
+        request: Request,
+        sql: Option<&TrackedSql<'_>>,
+    ) -> Result<Reply, CallError> {
+        let call = self.peers.call(peer, request);
+        let Some(sql) = sql else {
+            return call.await;
+        };
+        match sql.check_crash_limit().await {
+            Ok(()) => sql.track_call(peer, call).await,
+            Err(error) => Ok(Reply::Failed(error)),
+        }
+    }
+
+    /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
+    /// falls silent. Earlier calls stay open, and the first useful reply wins. An error ends the
+    /// search, but a later candidate's yields to the reply of a first one that was only slow.
+    async fn try_candidates(
+        &self,
+        mut candidates: impl Iterator<Item = NodeIdentity>,
+        route: Option<&Route>,
+        request: Request,
+        sql: Option<&TrackedSql<'_>>,
+    ) -> Result<Option<Reply>, RequestError> {
+        let (mut calls, started_at) = (FuturesUnordered::new(), Instant::now());
+        let (mut latest, mut candidate_count) = (None::<NodeIdentity>, 0);
+        // The first candidate, while its call is open.
+        let mut first = None;
+        // Unlike the other candidates, it needs no store. So it is called again after a failure or refusal.
+        let replicated_owner = (route.and_then(|route| route.ownership.as_ref()))
+            .filter(|ownership| ownership.is_replicated)
+            .map(|ownership| &ownership.owner);
+        let mut unreached_owner = None;
+        let start_call = |peer: NodeIdentity| {
+            let (request, sent_at) = (request.clone(), Instant::now());
+            async move {
+                let result = self.call_candidate(&peer, request, sql).await;
+                (result, peer, sent_at)
+            }
+        };
+        let suspect_latest = |latest: Option<NodeIdentity>, candidate_count: usize| async move {
+            match &latest {
+                Some(peer)
+                    if candidate_count > 1
+                        || route.is_some_and(|route| route.get_standby() == Some(peer)) =>
+                {
+                    let threshold = FALLBACK_SUSPICION_TIMEOUT + self.peers.get_jitter_margin();
+                    // The witness may open the tenant now. Its takeover does wait for that control.
+                    let owner = route
+                        .filter(|route| route.get_standby() == Some(peer))
+                        .and_then(Route::get_owner);
+                    self.peers.wait_for_outage(peer, threshold, owner).await
+                }
+                Some(peer) => self.peers.wait_for_suspicion(peer).await,
+                None => sleep(FAILURE_TIMEOUT).await,
+            }
+        };
+        // Outlives an iteration, so that the owner's repeated refusals do not restart it.
+        let mut suspicion = pin!(Fuse::terminated());
+        loop {
+            if latest.is_none() {
+                suspicion.set(Fuse::terminated());
+                latest = candidates.next();
+                candidate_count += 1;
+                match latest.clone() {
+                    // Requests would only pile up behind a ping that has long gone unanswered.
+                    Some(peer)
+                        if (FAILURE_TIMEOUT..Duration::MAX)
+                            .contains(&self.peers.get_silence(&peer)) =>
+                    {
+                        if replicated_owner == Some(&peer) {
+                            unreached_owner = replicated_owner;
+                        }
+                        latest = None;
+                        continue;
+                    }
+                    Some(peer) => calls.push({
+                        if candidate_count == 1 {
+                            first = Some(peer.clone());
+                        }
+                        start_call(peer)
+                    }),
+                    None if calls.is_empty() => return Ok(None),
+                    None => {}
+                }
+            }
+            if suspicion.is_terminated() {
+                suspicion.set(suspect_latest(latest.clone(), candidate_count).fuse());
+            }
+            let finished = tokio::select! {
+                biased;
+                Some(finished) = calls.next() => Some(finished),
+                () = &mut suspicion => None,
+                owner = self.wait_for_owner_return(unreached_owner) => {
+                    calls.push(start_call(owner.clone()));
+                    (first, unreached_owner) = (Some(owner), None);
+                    continue;
+                }
+            };
+            if let Some((Ok(Reply::Refused) | Err(_), peer, _)) = &finished
+                && replicated_owner == Some(peer)
+            {
+                unreached_owner = replicated_owner;
+            }
+            first.take_if(|first| finished.as_ref().is_some_and(|(_, peer, _)| peer == first));
+            match finished {
+                Some((Ok(Reply::Failed(error)), ..)) => {
+                    let Some(first) = first else {
+                        return Err(error);
+                    };
+                    let reply = self.wait_for_slow_candidate(&first, calls).await;
+                    return reply.map(Some).ok_or(error);
+                }
+                Some((Ok(Reply::Refused) | Err(_), peer, _)) => {
+                    drop(latest.take_if(|latest| *latest == peer))
+                }
+                Some((Ok(reply), peer, sent_at)) => {
+                    if candidate_count > 1 {
+                        log_rerouted_request(&request, &peer, [started_at, sent_at]);
+                    }
+                    return Ok(Some(reply));
+                }
+                None if latest.take().is_none() => return Ok(None),
+                None => {}
+            }
+        }
+    }
+
+    /// Tries the tenant's candidates after the first `skipped_count`, unless `route` turns out to be stale.
+    pub(super) async fn call_candidates(
+        &self,
+        tenant: &TenantName,
+        route: Option<&Route>,
+        skipped_count: usize,
+        request: TenantRequest,
+        sql: Option<&TrackedSql<'_>>,
+    ) -> Result<Option<Reply>, RequestError> {
+        let candidates = self.iter_candidates(tenant, route).skip(skipped_count);
+        let calls = self.try_candidates(candidates, route, request.address(tenant), sql);
+        let Some(route) = route else {
+            return calls.await;
+        };
+        tokio::select! {
+            biased;
+            reply = calls => reply,
+            newer = self.find_newer_route(tenant, route) => Ok(Some(Reply::Route(newer))),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The socket options of peer connections.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::transport::{Lane, PING_TIMEOUT};
+
+const LISTEN_BACKLOG: u32 = 4096;
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// A data connection is closed once the peer's kernel has acknowledged nothing for this long.
+/// It exceeds `PING_TIMEOUT` plus `DATA_KEEPALIVE_TIME`, so it ends no connection that pings would keep.
+const DATA_USER_TIMEOUT: Duration = Duration::from_secs(6);
+const DATA_KEEPALIVE_TIME: Duration = Duration::from_secs(2);
+const DATA_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Binds `address` with a backlog that holds the connections of a rack's failover.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+pub(super) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = socket2::SockRef::from(stream);
+    // Both ends need it: only the accepting one can detect that replies alone are dropped.
+    socket.set_tcp_user_timeout(Some(DATA_USER_TIMEOUT))?;
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME))
+}
+
+/// A ping succeeds on either lane, so its timeout never closes a connection that fails alone.
+pub(super) fn set_lane_timeouts(stream: &TcpStream, lane: Lane) -> io::Result<()> {
+    let socket = socket2::SockRef::from(stream);
+    if lane == Lane::Control {
+        return socket.set_tcp_user_timeout(Some(PING_TIMEOUT));
+    }
+    // While a call waits for its reply, only keepalive probes can go unacknowledged.
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_time(DATA_KEEPALIVE_TIME)
+        .with_interval(DATA_KEEPALIVE_INTERVAL);
+    socket.set_tcp_keepalive(&keepalive)
+}
