@@ -43,7 +43,7 @@ impl RequestError {
     /// Part of the peer protocol: `2c31e40` sends this text, and cannot decode a new `ErrorKind`.
     const LOST_RESPONSE_MESSAGE: &str = "the write was applied, but its response was lost";
 
-    /// The result of a retry that did not run, because it found a receipt without a response.
+    /// The result of a retry that did not run, because it found an idempotency record without a response.
     pub(crate) fn new_lost_response() -> Self {
         ErrorKind::OutcomeUnknown.with_message(Self::LOST_RESPONSE_MESSAGE)
     }
@@ -122,7 +122,7 @@ pub enum StartError {
     #[error(
         "servers of an earlier release (protocol version 1) are registered in this bucket, and may be frozen or cut off; stop them or, if they no longer run on this bucket, delete the objects {record_keys:?} below --store"
     )]
-    Version1Silent { record_keys: Vec<String> },
+    Version1Unresponsive { record_keys: Vec<String> },
     #[error(
         "this process had no bucket lease for {lapse:.0?} and may have missed a revocation; start it again"
     )]

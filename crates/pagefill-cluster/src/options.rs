@@ -111,7 +111,7 @@ pub struct NodeOptions {
     )]
     pub rebalance_interval: Duration,
 
-    /// Least silence of an owner before a write has it replaced, up to 3s [default: 45ms plus recent ping delays]
+    /// Least time without an answer from an owner before a write has it replaced, up to 3s [default: 45ms plus recent ping delays]
     #[arg(
         long,
         env = "PAGEFILL_TAKEOVER_TIMEOUT",

@@ -27,7 +27,7 @@ pub struct Load {
     pub is_draining: bool,
     pub has_store_access: bool,
     /// It has lacked the store for seconds, while other servers had it.
-    pub is_cut_off: bool,
+    pub is_store_unreachable: bool,
     pub owned_count: u64,
     pub owned_bytes: u64,
     pub requests_per_second: u64,
@@ -166,7 +166,7 @@ pub fn choose_group(
         None => 3,
     };
     let list_best = |other: Option<&NodeIdentity>, is_standby: bool| {
-        let grade = |candidate: &Candidate| {
+        let count_domains = |candidate: &Candidate| {
             let identity = candidate.identity;
             (
                 candidate.liveness,
@@ -180,10 +180,10 @@ pub fn choose_group(
         let mut graded: Vec<_> = iter_usable()
             .filter(|candidate| other.is_none_or(|other| other.id != candidate.identity.id))
             .filter(|candidate| candidate.load.is_none_or(|load| load.has_store_access))
-            .map(|candidate| (grade(candidate), candidate))
+            .map(|candidate| (count_domains(candidate), candidate))
             .collect();
-        let best_grade = graded.iter().map(|(grade, _)| *grade).min();
-        graded.retain(|(grade, _)| Some(*grade) == best_grade);
+        let best_grade = graded.iter().map(|(count_domains, _)| *count_domains).min();
+        graded.retain(|(count_domains, _)| Some(*count_domains) == best_grade);
         graded.sort_by_cached_key(|(_, candidate)| compute_rank(candidate.identity, tenant));
         graded.into_iter().map(|(_, candidate)| candidate)
     };

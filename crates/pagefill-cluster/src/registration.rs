@@ -37,7 +37,7 @@ const NOTIFIED_MEMBER_COUNT: usize = 32;
 const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The record of a server of another bucket is deleted after this.
 const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
-/// An earlier incarnation that is silent for this long is taken for dead.
+/// An earlier incarnation that is unresponsive for this long is taken for dead.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This server's record among the members.
@@ -100,13 +100,13 @@ impl Registration {
         }
         if !servers.is_empty() {
             // A server that is frozen, or cut off from the store, misses a probe of any duration.
-            let silent_servers = self.exclude_stopped_servers(&servers).await?;
+            let unresponsive_servers = self.exclude_stopped_servers(&servers).await?;
             let record_keys: Vec<_> = (keys.iter().zip(&servers))
-                .filter(|(_, server)| silent_servers.contains(server))
+                .filter(|(_, server)| unresponsive_servers.contains(server))
                 .map(|(key, _)| key.clone())
                 .collect();
             if !record_keys.is_empty() {
-                return Err(StartError::Version1Silent { record_keys });
+                return Err(StartError::Version1Unresponsive { record_keys });
             }
         }
         Ok(self.process.store.delete(&keys, Priority::Commit).await?)
@@ -199,7 +199,7 @@ impl Registration {
 
     /// Deletes the record at `key`, unless `member` still uses the bucket. It can then answer reads,
     /// so a revocation must find its record.
-    async fn expire_silent_member(
+    async fn expire_unresponsive_member(
         &self,
         key: String,
         member: &NodeIdentity,
@@ -213,7 +213,7 @@ impl Registration {
     /// Deletes the records of servers of other buckets, and that of one dead server.
     async fn expire_records(self: &Arc<Self>, mut listing: Listing) -> Result<(), StoreError> {
         fastrand::shuffle(&mut listing);
-        let (mut keys, mut silent_member) = (Vec::new(), None);
+        let (mut keys, mut unresponsive_member) = (Vec::new(), None);
         for (key, record) in listing {
             let is_foreign = record.is_foreign(&self.registry.cluster_name);
             let MemberRecord {
@@ -233,14 +233,17 @@ impl Registration {
             } else if failure_duration > MEMBER_EXPIRY_TIMEOUT {
                 // One a round, since to a server that is cut off from its peers all of them seem
                 // down. One that is alive after all registers again.
-                silent_member = Some((key, identity));
+                unresponsive_member = Some((key, identity));
             }
         }
-        if let Some((key, identity)) = silent_member {
+        if let Some((key, identity)) = unresponsive_member {
             let registration = self.clone();
             // After an error, the next round tries again.
-            self.process
-                .spawn(async move { registration.expire_silent_member(key, &identity).await });
+            self.process.spawn(async move {
+                registration
+                    .expire_unresponsive_member(key, &identity)
+                    .await
+            });
         }
         self.process.store.delete(&keys, Priority::Commit).await
     }

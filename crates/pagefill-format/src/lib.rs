@@ -35,8 +35,8 @@ pub use layer::{
 };
 pub use layout::{PageSource, list_tree_level};
 pub use log::{
-    Commit, Durability, EpochEnd, HistoryMark, LogRecord, LogState, MAX_HISTORY_LENGTH,
-    NodeIdentity, Ownership, Position, Receipt, RequestId, Seal, Successor,
+    Commit, Durability, EpochEnd, HistoryMark, IdempotencyRecord, LogRecord, LogState,
+    MAX_HISTORY_LENGTH, NodeIdentity, Ownership, Position, RequestId, Seal, Successor,
 };
 pub use manifest::{
     BootPack, DeletedTenant, Discontinuity, ForkPin, Manifest, PendingRestore, RestorePoint,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope, version1};
 
-const MAX_RECEIPT_COUNT: usize = 2048;
+const MAX_IDEMPOTENCY_RECORD_COUNT: usize = 2048;
 pub const MAX_HISTORY_LENGTH: usize = 1024;
 
 /// The address of a log record.
@@ -128,7 +128,7 @@ impl RequestId {
 
 /// Proof that a request's writes are in the commit that carries it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct IdempotencyRecord {
     pub request_id: RequestId,
     /// `None` when the response was too large to record.
     pub response: Option<Bytes>,
@@ -144,7 +144,7 @@ pub struct Commit {
     /// How many entries, the units that the owner announces to its group, this record merges.
     pub entry_count: u64,
     pub layer: Option<LayerImage>,
-    pub receipts: Vec<Receipt>,
+    pub idempotency_records: Vec<IdempotencyRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,11 +246,11 @@ pub struct LogState {
     pub is_deleted: bool,
     pub ownership: Option<Ownership>,
     /// Earlier owners that may still hold a read lease. No commit is submitted before they are settled.
-    pub unsettled: Vec<(Epoch, Ownership)>,
+    pub unfenced_groups: Vec<(Epoch, Ownership)>,
     pub history: VecDeque<EpochEnd>,
-    /// Holds the request of every commit after `receipt_floor_txid`.
-    pub receipts: VecDeque<(RequestId, Txid)>,
-    pub receipt_floor_txid: Txid,
+    /// Holds the request of every commit after `idempotency_floor_txid`.
+    pub idempotency_records: VecDeque<(RequestId, Txid)>,
+    pub idempotency_floor_txid: Txid,
     /// The sum of `entry_count` over this epoch's records.
     pub entry_count: u64,
     pub durability: Durability,
@@ -283,7 +283,7 @@ impl LogState {
             LogRecord::Commit(_) | LogRecord::Batch(_) => {
                 let entry_counts = commits.iter().map(|commit| commit.entry_count);
                 self.entry_count = entry_counts.fold(self.entry_count, u64::saturating_add);
-                self.unsettled.clear();
+                self.unfenced_groups.clear();
                 self.position = self.position.add_slots(1);
             }
             LogRecord::Seal(seal) => self.apply_seal(seal),
@@ -297,15 +297,18 @@ impl LogState {
         if commit.layer.is_some() {
             self.timestamp_ms = self.timestamp_ms.max(commit.timestamp_ms);
         }
-        self.receipts.extend(
+        self.idempotency_records.extend(
             commit
-                .receipts
+                .idempotency_records
                 .iter()
-                .map(|receipt| (receipt.request_id, self.txid)),
+                .map(|idempotency_record| (idempotency_record.request_id, self.txid)),
         );
-        let excess_count = self.receipts.len().saturating_sub(MAX_RECEIPT_COUNT);
-        if let Some((_, txid)) = self.receipts.drain(..excess_count).next_back() {
-            self.receipt_floor_txid = txid;
+        let excess_count = self
+            .idempotency_records
+            .len()
+            .saturating_sub(MAX_IDEMPOTENCY_RECORD_COUNT);
+        if let Some((_, txid)) = self.idempotency_records.drain(..excess_count).next_back() {
+            self.idempotency_floor_txid = txid;
         }
         Ok(())
     }
@@ -321,7 +324,7 @@ impl LogState {
         let previous = self.ownership.take();
         match &seal.successor {
             Successor::Owned(ownership) => {
-                self.unsettled
+                self.unfenced_groups
                     .extend(previous.map(|previous| (self.position.epoch, previous)));
                 self.ownership = Some(Ownership::clone(ownership));
             }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Epoch, EpochEnd, ForkPin, LayerDescriptor, LayerId, LayerImage, NodeIdentity, PageSize,
-    Position, Receipt, RequestId, TenantLifecycle, Txid,
+    Epoch, EpochEnd, ForkPin, IdempotencyRecord, LayerDescriptor, LayerId, LayerImage,
+    NodeIdentity, PageSize, Position, RequestId, TenantLifecycle, Txid,
 };
 
 /// Decodes `body` as `Old` if `version` is 1, and encodes it again as `New`.
@@ -41,7 +41,7 @@ pub(crate) enum LogRecord {
         timestamp_ms: u64,
         durable_slot_count: u64,
         layer: Option<LayerImage>,
-        receipts: Vec<Receipt>,
+        idempotency_records: Vec<IdempotencyRecord>,
         _standby: Option<Option<NodeIdentity>>,
     },
     Seal {
@@ -57,13 +57,13 @@ impl From<LogRecord> for crate::LogRecord {
                 timestamp_ms,
                 durable_slot_count,
                 layer,
-                receipts,
+                idempotency_records,
                 ..
             } => Self::Commit(crate::Commit {
                 timestamp_ms,
                 durable_slot_count,
                 layer,
-                receipts,
+                idempotency_records,
                 entry_count: 1,
             }),
             LogRecord::Seal { nonce, successor } => Self::Seal(crate::Seal {
@@ -89,10 +89,10 @@ struct LogState {
     timestamp_ms: u64,
     is_deleted: bool,
     ownership: Option<Ownership>,
-    unsettled: Vec<(Epoch, Ownership)>,
+    unfenced_groups: Vec<(Epoch, Ownership)>,
     history: VecDeque<EpochEnd>,
-    receipts: VecDeque<(RequestId, Txid)>,
-    receipt_floor_txid: Txid,
+    idempotency_records: VecDeque<(RequestId, Txid)>,
+    idempotency_floor_txid: Txid,
 }
 
 impl From<LogState> for crate::LogState {
@@ -106,12 +106,12 @@ impl From<LogState> for crate::LogState {
             timestamp_ms: state.timestamp_ms,
             is_deleted: state.is_deleted,
             ownership: state.ownership.map(convert),
-            unsettled: (state.unsettled.into_iter())
+            unfenced_groups: (state.unfenced_groups.into_iter())
                 .map(|(epoch, ownership)| (epoch, convert(ownership)))
                 .collect(),
             history: state.history,
-            receipts: state.receipts,
-            receipt_floor_txid: state.receipt_floor_txid,
+            idempotency_records: state.idempotency_records,
+            idempotency_floor_txid: state.idempotency_floor_txid,
             ..Self::default()
         }
     }

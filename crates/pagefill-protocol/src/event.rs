@@ -63,7 +63,7 @@ pub struct Head {
     pub is_deleted: bool,
     pub group: Option<Group>,
     /// The groups since the last commit record, which may still answer reads.
-    pub unsettled: Vec<(Epoch, Group)>,
+    pub unfenced_groups: Vec<(Epoch, Group)>,
 }
 
 impl Head {
@@ -81,7 +81,7 @@ impl From<&LogState> for Head {
             txid: state.txid,
             is_deleted: state.is_deleted,
             group: state.ownership.as_ref().map(Group::from),
-            unsettled: (state.unsettled.iter())
+            unfenced_groups: (state.unfenced_groups.iter())
                 .map(|(epoch, ownership)| (*epoch, ownership.into()))
                 .collect(),
         }

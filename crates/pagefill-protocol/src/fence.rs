@@ -25,8 +25,8 @@ enum Contact {
     Promised {
         lease_end: Duration,
     },
-    /// The process has restarted, and has donated its write-ahead log.
-    Donated,
+    /// The process has restarted, and has supplied its write-ahead log.
+    RecoveredLog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -161,7 +161,7 @@ impl Fence {
                 Some(Reply::Promised { lease_duration, .. }) => Contact::Promised {
                     lease_end: now + add_clock_margin((*lease_duration).min(BUCKET_LEASE)),
                 },
-                Some(Reply::Donated(_)) => Contact::Donated,
+                Some(Reply::RecoveredLog(_)) => Contact::RecoveredLog,
                 _ => Contact::DueAt(now + RETRY_DELAY),
             };
             let member = target.id;

@@ -110,7 +110,7 @@ pub struct Status {
     /// A seal of this server is undecided.
     pub is_sealing: bool,
     /// It executes writes, and has fenced every epoch before its own.
-    pub is_settled: bool,
+    pub is_predecessor_fenced: bool,
     /// It is the owner, and a peer has promised a successor.
     pub is_refused: bool,
     /// It is a candidate, and too few members of the replicated epoch have supplied their entries.
@@ -162,7 +162,7 @@ impl<P: Clone> Machine<P> {
             epoch: self.member.epoch,
             has_promised: self.member.promise != Promise::None,
             is_sealing: self.role.get_seal_nonce().is_some(),
-            is_settled: self.role.is_active() && self.fence.is_complete(),
+            is_predecessor_fenced: self.role.is_active() && self.fence.is_complete(),
             is_refused: matches!(&self.role, Role::Owner(owner) if owner.is_refused()),
             is_tail_missing: matches!((&self.role, &self.head), (Role::Candidate(candidate), Some(head))
                 if candidate.is_tail_missing(head, self.id)),
@@ -452,7 +452,7 @@ impl<P: Clone> Machine<P> {
         if self.member.entry_count > 0 {
             self.fence.skip_epochs_before(epoch);
         }
-        for (epoch, group) in &head.unsettled {
+        for (epoch, group) in &head.unfenced_groups {
             self.fence.add_group(*epoch, group, &mut self.member, step);
         }
         // A revocation would stop a healthy group that this candidate cannot succeed.

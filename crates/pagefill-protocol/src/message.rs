@@ -71,10 +71,10 @@ pub enum Reply<P> {
         tail: Option<Tail<P>>,
     },
     /// Answers a `Fence` for a member that has restarted, from its intact write-ahead log.
-    Donated(Tail<P>),
+    RecoveredLog(Tail<P>),
     Refused,
     /// Answers a `Fence` for a member that has restarted without an intact log of the epoch.
-    /// Like `Donated`, it is never sent: the caller derives it from the later process's reply.
+    /// Like `RecoveredLog`, it is never sent: the caller derives it from the later process's reply.
     LogMissing,
 }
 

@@ -146,7 +146,7 @@ impl Candidate {
             Reply::Promised {
                 tail: Some(tail), ..
             } => (tail, true),
-            Reply::Donated(tail) => (tail, false),
+            Reply::RecoveredLog(tail) => (tail, false),
             Reply::LogMissing => {
                 self.members_without_log.insert(sender);
                 return;

@@ -12,7 +12,7 @@
 mod head;
 mod lost_records;
 mod notice;
-mod recent_receipts;
+mod recent_requests;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -30,7 +30,7 @@ use tokio::sync::watch;
 
 use self::lost_records::LogListing;
 pub use self::{
-    head::{LogHead, ReceiptLookup},
+    head::{IdempotencyLookup, LogHead},
     notice::{MEMBER_RECORD_PREFIX, Notice},
 };
 use crate::{
@@ -227,7 +227,7 @@ impl Log {
             Arc::make_mut(&mut head.stack).layers.extend(layers);
         }
         let end = (head.state.position, head.state.txid);
-        head.recent_receipts.add_record(&record, start, end);
+        head.recent_requests.add_record(&record, start, end);
         self.announce(&head);
         Ok(true)
     }

@@ -64,13 +64,13 @@ impl LogPrefix {
         let Some((nonce, successor)) = record.seal else {
             head.entry_count += record.entries.len() as u64;
             head.position = head.position.add_slots(1);
-            head.unsettled.clear();
+            head.unfenced_groups.clear();
             return Ok(());
         };
         let previous = head.group.take().map(|group| (head.position.epoch, group));
         match successor {
             Successor::Owned(group) => {
-                head.unsettled.extend(previous);
+                head.unfenced_groups.extend(previous);
                 head.group = Some(group);
             }
             Successor::Released => {}
@@ -103,7 +103,7 @@ impl Default for Bucket {
             txid: Txid::ZERO,
             is_deleted: false,
             group: None,
-            unsettled: Vec::new(),
+            unfenced_groups: Vec::new(),
         };
         let database = Vec::new();
         Self {

@@ -56,7 +56,7 @@ impl WriteAheadLog {
         synced.iter().any(|entry| entry.payload.id == write_id)
     }
 
-    /// Returns what a later process donates for `epoch`, or `None` if that has ended.
+    /// Returns what a later process supplies for `epoch`, or `None` if that has ended.
     pub fn read_tail(&self, epoch: Epoch) -> Option<Tail<Write>> {
         let mut log = self.clone();
         log.release_entries(epoch, 0);

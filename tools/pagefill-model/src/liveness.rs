@@ -83,7 +83,8 @@ impl World {
             self.run_until("a lost tail is reported", PROGRESS_TIMEOUT, is_done)?;
             self.run_operation(host_index, Operation::AcceptLoss)?;
         }
-        let is_done = |world: &Self| get_status(world).is_settled && !get_status(world).is_sealing;
+        let is_done =
+            |world: &Self| get_status(world).is_predecessor_fenced && !get_status(world).is_sealing;
         self.run_until(
             "an only candidate becomes the owner",
             PROGRESS_TIMEOUT,

@@ -26,7 +26,7 @@ pub enum PlantedBug {
     /// Rule 4: a restarted process votes in its old epoch
     RestartKeepsVote,
     /// Rule 4: an empty disk counts as an empty log
-    EmptyDiskDonates,
+    EmptyDiskSuppliesLog,
     /// Rule 7: a silent member counts as one that has restarted without its log
     SilenceAnswers,
     /// Rule 5: a candidate's first commit is an object of the next epoch, beside its seal
@@ -48,7 +48,7 @@ pub enum PlantedBug {
 impl PlantedBug {
     pub(crate) fn alter_input(self, event: &mut Event<Write>, now: &mut Now) {
         match (self, event) {
-            (Self::UnfencedOldGroup, Event::Head(head)) => head.unsettled.clear(),
+            (Self::UnfencedOldGroup, Event::Head(head)) => head.unfenced_groups.clear(),
             (Self::VoteWithoutLease, _) => now.has_bucket_lease = true,
             (
                 Self::UnreportedGrant,

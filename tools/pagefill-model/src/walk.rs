@@ -220,7 +220,7 @@ impl Scheduler {
         }
     }
 
-    fn is_cut_off(&self, step: Step) -> bool {
+    fn is_store_unreachable(&self, step: Step) -> bool {
         let contains = |mask: u8, member: u64| mask >> (member / IDS_PER_HOST) & 1 == 1;
         let (side, without_bucket) = self.partition;
         match step {
@@ -253,7 +253,11 @@ impl Scheduler {
             Step::Host(_, Close) => close,
             Step::Host(_, FailCall(_) | Flush | LearnEpoch | CopyDisk | AcceptLoss)
             | Step::Disturb(_) => disturbance,
-            _ if self.is_cut_off(step) || get_resources(step).into_iter().any(is_stalled) => 0.0,
+            _ if self.is_store_unreachable(step)
+                || get_resources(step).into_iter().any(is_stalled) =>
+            {
+                0.0
+            }
             _ => 1.0,
         }
     }

@@ -27,7 +27,7 @@ pub struct World {
     /// The running process of each host. A host that is down is one whose process takes no step.
     pub(crate) servers: Vec<Arc<Server>>,
     pub(crate) recovered_logs: BTreeMap<MemberId, RecoveredLog>,
-    /// The processes for which an old copy of the log has donated, each with the epoch.
+    /// The processes for which an old copy of the log has supplied, each with the epoch.
     old_donors: BTreeSet<(MemberId, Epoch)>,
     pub(crate) bucket: Bucket,
     /// Sorted by key, so that states which differ only in the order of creation are equal.
@@ -135,10 +135,10 @@ impl World {
     }
 
     /// Answers a `Fence` of `epoch` for `member`, whose process has stopped.
-    fn donate_log(&mut self, member: MemberId, epoch: Epoch) -> Reply<Write> {
+    fn supply_log(&mut self, member: MemberId, epoch: Epoch) -> Reply<Write> {
         let tail = match self.recovered_logs.get(&member) {
             Some(RecoveredLog::Intact(log) | RecoveredLog::Old(log)) => log.read_tail(epoch),
-            None if self.planted_bug == Some(PlantedBug::EmptyDiskDonates) => {
+            None if self.planted_bug == Some(PlantedBug::EmptyDiskSuppliesLog) => {
                 crate::disk::WriteAheadLog::default().read_tail(epoch)
             }
             None => None,
@@ -148,10 +148,10 @@ impl World {
             self.old_donors.insert((member, epoch));
             self.forfeit_tail_of_old_logs();
         }
-        tail.map_or(Reply::LogMissing, Reply::Donated)
+        tail.map_or(Reply::LogMissing, Reply::RecoveredLog)
     }
 
-    /// Allows the loss of the current epoch's tail if two old logs have donated, or if one has and
+    /// Allows the loss of the current epoch's tail if two old logs have supplied, or if one has and
     /// neither of the other members has its log.
     fn forfeit_tail_of_old_logs(&mut self) {
         let head = &self.bucket.get_log().head;
@@ -193,7 +193,7 @@ impl World {
                     self.send_event(get_host_index(receiver), event)?;
                 }
                 (None, Request::Fence { epoch, .. }) => {
-                    let (sender, reply) = (receiver, self.donate_log(receiver, epoch));
+                    let (sender, reply) = (receiver, self.supply_log(receiver, epoch));
                     self.add_task(
                         origin,
                         Work::Reply {

@@ -92,7 +92,7 @@ impl OwnerOperations {
             Err(reply) => return Ok(*reply),
         };
         if let Some(retry) = &attempt.retry {
-            replica.find_receipt(attempt.request_id, retry)?;
+            replica.find_idempotency_record(attempt.request_id, retry)?;
         }
         let bucket = replica.log.bucket.clone();
         let prepare = async {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pagefill_format::{Commit, Epoch, Receipt, RequestId, Seal, Successor, TenantName, Txid};
+use pagefill_format::{
+    Commit, Epoch, IdempotencyRecord, RequestId, Seal, Successor, TenantName, Txid,
+};
 use pagefill_storage::{PreparedRestore, RestoreTarget, StorageError};
 use pagefill_store::Priority;
 use tokio::time::timeout;
@@ -41,19 +43,24 @@ impl Replica {
         retry: &Retry,
     ) -> Result<Option<Txid>, RequestError> {
         // It fails if the name now belongs to another tenant.
-        self.find_receipt(request_id, retry)?;
+        self.find_idempotency_record(request_id, retry)?;
         let state = &self.log.lock_head().state;
         if state.restored_txid <= retry.durable_txid {
             return Ok(None);
         }
-        // The receipt is in a commit without pages, just before the restore.
-        let receipt = state.receipts.iter().find(|(id, _)| *id == request_id);
-        receipt.map(|(_, txid)| Some(txid.next())).ok_or_else(|| {
-            ErrorKind::OutcomeUnknown.with_message(format!(
+        // The idempotency record is in a commit without pages, just before the restore.
+        let idempotency_record = state
+            .idempotency_records
+            .iter()
+            .find(|(id, _)| *id == request_id);
+        idempotency_record
+            .map(|(_, txid)| Some(txid.next()))
+            .ok_or_else(|| {
+                ErrorKind::OutcomeUnknown.with_message(format!(
                 "the owner failed; the restore points of tenant {} show whether it was restored",
                 self.tenant
             ))
-        })
+            })
     }
 }
 
@@ -95,7 +102,7 @@ impl OwnerOperations {
             return Ok(Reply::Refused);
         };
         seal.commits.push(Commit {
-            receipts: vec![Receipt {
+            idempotency_records: vec![IdempotencyRecord {
                 request_id,
                 response: None,
             }],

@@ -99,7 +99,7 @@ impl ServerCommands {
         }
     }
 
-    /// Returns whether a server besides `member` is up and not draining. Silent ones are asked again
+    /// Returns whether a server besides `member` is up and not draining. Unresponsive ones are asked again
     /// until `PEER_RECOVERY_TIMEOUT`, since a failure of theirs may be on record that has just ended.
     async fn wait_for_other_server(&self, member: &NodeIdentity) -> bool {
         let deadline = Instant::now() + PEER_RECOVERY_TIMEOUT;

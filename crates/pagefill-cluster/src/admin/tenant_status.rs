@@ -177,7 +177,7 @@ impl StatusReports {
                 return Ok(Some(closed_status));
             };
             let mut status = self.request_status(tenant, Some(route.clone())).await;
-            if status.is_none() && self.peers.get_silence(owner) >= FAILURE_TIMEOUT {
+            if status.is_none() && self.peers.get_unresponsive_duration(owner) >= FAILURE_TIMEOUT {
                 status = self.request_relayed_status(tenant, &route).await;
             }
             if status.is_some() {

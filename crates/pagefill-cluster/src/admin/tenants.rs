@@ -66,7 +66,7 @@ impl TenantCommands {
             TenantRequest::Operate(operation)
         };
         match self.router.route_to_owner(tenant, create_request).await {
-            // An operation has no receipt, so the error of a retry says nothing about earlier attempts.
+            // An operation has no idempotency record, so the error of a retry says nothing about earlier attempts.
             Err(error) if is_retry.load(Relaxed) && error.kind != ErrorKind::OutcomeUnknown => {
                 Err(ErrorKind::OutcomeUnknown.with_message(format!(
                     "an earlier attempt of the operation may take effect, and its retry failed: {error}"

@@ -84,8 +84,9 @@ impl GroupSelector {
         tenant_bytes: u64,
         current: &GroupPeers,
     ) -> Option<GroupPeers> {
-        let grade = |group: &GroupPeers| group.count_racks_and_servers(&self.process.identity);
-        if grade(current) == (3, 3) {
+        let count_domains =
+            |group: &GroupPeers| group.count_racks_and_servers(&self.process.identity);
+        if count_domains(current) == (3, 3) {
             return None;
         }
         for (keeps_standby, keeps_witness) in [(true, false), (false, true), (false, false)] {
@@ -93,9 +94,11 @@ impl GroupSelector {
                 standby: current.standby.clone().filter(|_| keeps_standby),
                 witness: current.witness.clone().filter(|_| keeps_witness),
             };
-            if grade(&self.choose_group(tenant, tenant_bytes, &kept)) > grade(current) {
+            if count_domains(&self.choose_group(tenant, tenant_bytes, &kept))
+                > count_domains(current)
+            {
                 let group = self.find_group(tenant, tenant_bytes, &kept).await;
-                return (grade(&group) > grade(current)).then_some(group);
+                return (count_domains(&group) > count_domains(current)).then_some(group);
             }
         }
         None

@@ -71,7 +71,7 @@ impl Balancer {
         let mut load = Load {
             is_draining: self.process.is_draining(),
             has_store_access: self.process.has_store_access(),
-            is_cut_off: self.process.is_cut_off(),
+            is_store_unreachable: self.process.is_store_unreachable(),
             available_bytes: BackgroundLimits::measure_fill_space(&self.process.options.data_dir),
             ..Load::default()
         };
@@ -121,7 +121,7 @@ impl Balancer {
         is_running.then(|| Load {
             is_draining: self.process.is_draining(),
             has_store_access: self.process.has_store_access(),
-            is_cut_off: self.process.is_cut_off(),
+            is_store_unreachable: self.process.is_store_unreachable(),
             ..load
         })
     }
@@ -149,7 +149,7 @@ impl Balancer {
         loop {
             sleep(RATE_INTERVAL).await;
             for replica in self.replicas.list_replicas() {
-                replica.log.lock_head().remove_expired_receipts();
+                replica.log.lock_head().remove_expired_idempotency_records();
                 let request_count = replica.request_count.swap(0, Relaxed);
                 replica
                     .requests_per_second

@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use pagefill_format::{Epoch, RequestId, Txid};
-use pagefill_storage::ReceiptLookup;
+use pagefill_storage::IdempotencyLookup;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -104,11 +104,11 @@ impl Owner {
 impl Replica {
     /// Finds out whether an earlier attempt of a request has committed, and returns a txid that
     /// must be durable before that is revealed.
-    pub fn find_receipt(
+    pub fn find_idempotency_record(
         &self,
         request_id: RequestId,
         retry: &Retry,
-    ) -> Result<(ReceiptLookup, Txid), RequestError> {
+    ) -> Result<(IdempotencyLookup, Txid), RequestError> {
         let head = self.log.lock_head();
         if head.state.first_epoch > retry.first_epoch {
             return Err(ErrorKind::OutcomeUnknown.with_message(format!(
@@ -117,13 +117,16 @@ impl Replica {
             )));
         }
         let unstored = self.driver.find_in_entries(&head, |entry| {
-            let receipt =
-                (entry.payload.receipts.iter()).find(|receipt| receipt.request_id == request_id)?;
-            Some((ReceiptLookup::Applied(receipt.response.clone()), entry.txid))
+            let idempotency_record = (entry.payload.idempotency_records.iter())
+                .find(|idempotency_record| idempotency_record.request_id == request_id)?;
+            Some((
+                IdempotencyLookup::Applied(idempotency_record.response.clone()),
+                entry.txid,
+            ))
         });
         Ok(unstored.unwrap_or_else(|| {
             (
-                head.find_receipt(request_id, retry.durable_txid),
+                head.find_idempotency_record(request_id, retry.durable_txid),
                 Txid::ZERO,
             )
         }))

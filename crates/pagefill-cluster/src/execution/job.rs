@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use pagefill_format::{ExecutionCost, Receipt, RequestId, Txid};
+use pagefill_format::{ExecutionCost, IdempotencyRecord, RequestId, Txid};
 use pagefill_hrana::{PipelineResponse, StreamRequest};
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
@@ -23,7 +23,7 @@ use crate::{
     replication::{owner::Owner, replica::Replica},
 };
 
-pub(super) const MAX_RECEIPT_RESPONSE_BYTES: usize = 16 << 10;
+pub(super) const MAX_RECORDED_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
 const MAX_WRITER_BATCH_LENGTH: usize = 64;
 /// A batch of this age starts no further writer, so that slow writes do not add up to a waiter's timeout.
@@ -189,10 +189,10 @@ impl Job {
         };
         let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
         if let Some((owner, request_id)) = self.owner.filter(|_| has_changes) {
-            let response = (body.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| body.clone());
+            let response = (body.len() <= MAX_RECORDED_RESPONSE_BYTES).then(|| body.clone());
             owner.submit_changes(
                 execution.changes,
-                Receipt {
+                IdempotencyRecord {
                     request_id,
                     response,
                 },

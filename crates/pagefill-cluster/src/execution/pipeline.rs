@@ -278,7 +278,7 @@ impl Executor {
         let _transaction = (job.is_interactive())
             .then(|| owner.get_sessions().streams.track_running_transaction());
         // The stream is resumed first, so that this wait does not count as its idle time.
-        owner.settle_writes(&self.peers).await?;
+        owner.wait_for_abandoned_writes(&self.peers).await?;
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
         if may_write {
             owner.wait_for_page_memory(replica).await;

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use pagefill_format::{RequestId, TenantName, Txid};
-use pagefill_storage::{ReceiptLookup, StorageError};
+use pagefill_storage::{IdempotencyLookup, StorageError};
 use pagefill_store::Priority;
 use tokio::time::{Instant, timeout};
 
@@ -106,18 +106,18 @@ impl Executor {
             return Ok(Some(body));
         }
         let (lookup, txid) = replica
-            .find_receipt(attempt.request_id, retry)
+            .find_idempotency_record(attempt.request_id, retry)
             .map_err(GateError::Failed)?;
         // The owner held every earlier epoch's commits when it looked only if it is still the owner.
         check_expiry(owner, &Baton::default(), false)?;
         wait_for_dependency(replica, owner, txid, true).await?;
         match lookup {
-            ReceiptLookup::NotApplied => Ok(None),
-            ReceiptLookup::Applied(Some(body)) => Ok(Some(body)),
-            ReceiptLookup::Applied(None) => {
+            IdempotencyLookup::NotApplied => Ok(None),
+            IdempotencyLookup::Applied(Some(body)) => Ok(Some(body)),
+            IdempotencyLookup::Applied(None) => {
                 Err(GateError::Failed(RequestError::new_lost_response()))
             }
-            ReceiptLookup::Unknown => Err(report_unknown(
+            IdempotencyLookup::Unknown => Err(report_unknown(
                 "the write's server failed, and it may or may not have been applied",
             )),
         }
@@ -171,7 +171,7 @@ impl Executor {
         // A former owner commits nothing more, and without the store the request's pages never arrive.
         let abandon = async {
             owner.stepped_down.cancelled().await;
-            self.replication.wait_for_cut_off().await
+            self.replication.wait_for_store_loss().await
         };
         let result = tokio::select! {
             biased;
@@ -182,7 +182,7 @@ impl Executor {
             .as_ref()
             .is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)
         {
-            // A later attempt must find this one's receipt, if it has one.
+            // A later attempt must find this one's idempotency record, if it has one.
             let (txid, owner) = (owner.commits.lock().last_txid, owner.clone());
             owner
                 .clone()

@@ -42,7 +42,7 @@ impl Owner {
 
     /// Returns once no write that lost its router or its lease before this call can commit anything
     /// more, or this owner has stepped down.
-    pub async fn settle_writes(&self, peers: &Peers) -> Result<(), RequestError> {
+    pub async fn wait_for_abandoned_writes(&self, peers: &Peers) -> Result<(), RequestError> {
         let writes = &self.get_sessions().forwarded_writes;
         let revoked_leases = writes
             .revoke_unconfirmed_leases(peers, &self.stepped_down)

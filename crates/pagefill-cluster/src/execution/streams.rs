@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::job::MAX_RECEIPT_RESPONSE_BYTES,
+    execution::job::MAX_RECORDED_RESPONSE_BYTES,
     message::baton::Baton,
     peers::request_lease::RequestLease,
 };
@@ -179,7 +179,7 @@ impl Streams {
         let stream = Stream {
             connection,
             transaction_start,
-            response: (response.len() <= MAX_RECEIPT_RESPONSE_BYTES).then(|| response.clone()),
+            response: (response.len() <= MAX_RECORDED_RESPONSE_BYTES).then(|| response.clone()),
             lease,
             expires_at: Instant::now() + timeout,
         };

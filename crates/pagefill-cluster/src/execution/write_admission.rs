@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use pagefill_format::{Receipt, RequestId};
+use pagefill_format::{IdempotencyRecord, RequestId};
 use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
 use pagefill_volume::Change;
 
@@ -121,18 +121,18 @@ impl WriteAdmission for WriteChecks {
     }
 
     fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {
-        // A request has one receipt, which must enter the log with all of its commits.
+        // A request has one idempotency record, which must enter the log with all of its commits.
         self.refusal.get_or_init(|| {
             ErrorKind::Overloaded.with_message(
                 "an earlier statement of the request ran past statement-timeout or stalled in TMPDIR, and lost the write lock",
             )
         });
         self.has_submitted_changes.store(true, Relaxed);
-        let receipt = Receipt {
+        let idempotency_record = IdempotencyRecord {
             request_id: self.request_id,
             response: None,
         };
-        self.owner.submit_changes(changes, receipt);
+        self.owner.submit_changes(changes, idempotency_record);
         self.clear_committing_lease();
     }
 }

@@ -52,9 +52,9 @@ pub(crate) struct GroupChanges {
     router: Arc<Router>,
     selector: Arc<GroupSelector>,
     store_access: Arc<StoreAccess>,
-    /// The waits of healthy groups for a defect of a peer, keyed by incarnation.
+    /// The waits of healthy groups for a reason to replace a peer, keyed by incarnation.
     #[new(default)]
-    defect_waits: SharedWaits<u64>,
+    replacement_waits: SharedWaits<u64>,
 }
 
 impl GroupChanges {
@@ -90,7 +90,7 @@ impl GroupChanges {
 
 /// Why a group needs a new epoch, least urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Defect {
+enum ReconfigurationReason {
     /// A peer has failed, or has promised a successor that has not come.
     FailedPeer,
     NoMajority,
@@ -100,23 +100,25 @@ enum Defect {
 
 impl GroupChanges {
     /// Returns why `peer` should leave its groups as of its last ping, and starts the next when that is due.
-    fn inspect_peer(&self, peer: &NodeIdentity) -> Option<Defect> {
-        let defect = match self.peers.get_load(peer) {
-            _ if self.peers.get_liveness(peer) == Liveness::Dead => Some(Defect::FailedPeer),
-            Some(load) if load.is_draining => Some(Defect::Planned),
-            Some(load) if load.is_cut_off => Some(Defect::FailedPeer),
+    fn inspect_peer(&self, peer: &NodeIdentity) -> Option<ReconfigurationReason> {
+        let reason = match self.peers.get_load(peer) {
+            _ if self.peers.get_liveness(peer) == Liveness::Dead => {
+                Some(ReconfigurationReason::FailedPeer)
+            }
+            Some(load) if load.is_draining => Some(ReconfigurationReason::Planned),
+            Some(load) if load.is_store_unreachable => Some(ReconfigurationReason::FailedPeer),
             _ => None,
         };
-        let ping_interval = match defect.is_some() || self.registry.has_other_process(peer) {
+        let ping_interval = match reason.is_some() || self.registry.has_other_process(peer) {
             true => CHECK_INTERVAL / 2,
             false => HEARTBEAT_INTERVAL,
         };
         self.peers.start_ping(peer, ping_interval);
-        defect
+        reason
     }
 
-    /// Returns once `peer` has a defect. All groups with that peer share one periodic check.
-    async fn wait_for_defect(self: &Arc<Self>, peer: Option<&NodeIdentity>) {
+    /// Returns once `peer` should be replaced. All groups with that peer share one periodic check.
+    async fn wait_for_replacement_reason(self: &Arc<Self>, peer: Option<&NodeIdentity>) {
         let Some(peer) = peer else {
             return std::future::pending().await;
         };
@@ -128,7 +130,10 @@ impl GroupChanges {
                 }
             }
         };
-        (self.defect_waits.join_wait(peer.incarnation, create_wait)).await;
+        (self
+            .replacement_waits
+            .join_wait(peer.incarnation, create_wait))
+        .await;
     }
 
     /// Sets the tenant's level. When that is `Bucket`, every earlier commit is in the bucket on return.
@@ -188,24 +193,24 @@ impl GroupChanges {
         owner: &Owner,
         replica: &Replica,
         current: &GroupPeers,
-    ) -> (GroupPeers, Option<Defect>) {
-        let mut defect = replica
+    ) -> (GroupPeers, Option<ReconfigurationReason>) {
+        let mut reason = replica
             .driver
             .get_status()
             .is_refused
-            .then_some(Defect::FailedPeer);
+            .then_some(ReconfigurationReason::FailedPeer);
         let mut keep_working_peer = |peer: &Option<NodeIdentity>| {
             let peer = peer.as_ref()?;
-            let peer_defect = self.inspect_peer(peer);
-            defect = defect.max(peer_defect);
-            peer_defect.is_none().then(|| peer.clone())
+            let peer_reason = self.inspect_peer(peer);
+            reason = reason.max(peer_reason);
+            peer_reason.is_none().then(|| peer.clone())
         };
         let mut kept = GroupPeers {
             standby: keep_working_peer(&current.standby),
             witness: keep_working_peer(&current.witness),
         };
         if current.witness.is_some() && kept.iter().next().is_none() {
-            defect = defect.max(Some(Defect::NoMajority));
+            reason = reason.max(Some(ReconfigurationReason::NoMajority));
         }
         let mut planned_move = owner.standby_feed.planned_move.lock();
         planned_move.take_if(|planned| self.peers.get_liveness(&planned.target) == Liveness::Dead);
@@ -222,60 +227,64 @@ impl GroupChanges {
                 .last()
                 .cloned();
             (kept.standby, kept.witness) = (Some(target.clone()), witness);
-            defect = Some(Defect::Planned);
+            reason = Some(ReconfigurationReason::Planned);
         }
-        (kept, defect)
+        (kept, reason)
     }
 
     pub async fn run_group_changes(self: Arc<Self>, owner: Arc<Owner>, replica: Arc<Replica>) {
-        let (mut epoch, mut defect_start) = (None, None);
-        let (mut settle_at, mut improve_at) = (Instant::now(), Instant::now());
+        let (mut epoch, mut reason_start) = (None, None);
+        let (mut fence_record_due_at, mut improve_at) = (Instant::now(), Instant::now());
         let mut members = self.registry.members.subscribe();
         let mut writable_at: Option<Instant> = None;
         loop {
             if epoch.replace(owner.get_epoch()) != epoch {
                 self.router
                     .announce_route(&replica.tenant, replica.get_route());
-                (settle_at, defect_start) = (
+                (fence_record_due_at, reason_start) = (
                     Instant::now() + CHECK_INTERVAL + self.registry.draw_spread_delay() / 4,
                     None,
                 );
             }
             let (status, current) = (replica.driver.get_status(), replica.get_peers());
-            let (durability, is_unsettled) = {
+            let (durability, has_unfenced_groups) = {
                 let state = &replica.log.lock_head().state;
-                (state.durability, !state.unsettled.is_empty())
+                (state.durability, !state.unfenced_groups.is_empty())
             };
             // A record tells successors that earlier groups are fenced, so that none waits for them again.
-            if is_unsettled
-                && status.is_settled
+            if has_unfenced_groups
+                && status.is_predecessor_fenced
                 && status.unstored_count == 0
-                && Instant::now() >= settle_at
+                && Instant::now() >= fence_record_due_at
             {
                 owner.submit_empty_entry();
             }
-            let (kept, defect) = self.inspect_group(&owner, &replica, &current);
-            defect_start = defect.and(
-                defect_start.or_else(|| Some((Instant::now(), self.registry.draw_spread_delay()))),
+            let (kept, reason) = self.inspect_group(&owner, &replica, &current);
+            reason_start = reason.and(
+                reason_start.or_else(|| Some((Instant::now(), self.registry.draw_spread_delay()))),
             );
             let durable_txid = *owner.durable_txid.borrow();
             let has_waiting_request = replica.driver.has_undecided_read()
                 || owner.has_waiting_writer()
                 || owner.commits.lock().get_age_after(durable_txid).is_some();
-            let is_due = defect
-                .zip(defect_start)
-                .is_some_and(|(defect, (since, spread))| match defect {
-                    Defect::FailedPeer => since.elapsed() >= REPLACEMENT_DELAY + spread,
+            let is_due = reason
+                .zip(reason_start)
+                .is_some_and(|(reason, (since, spread))| match reason {
+                    ReconfigurationReason::FailedPeer => {
+                        since.elapsed() >= REPLACEMENT_DELAY + spread
+                    }
                     // No takeover by a restarted peer is to be expected.
-                    Defect::NoMajority
+                    ReconfigurationReason::NoMajority
                         if current
                             .iter()
                             .all(|peer| self.registry.has_other_process(peer)) =>
                     {
                         has_waiting_request || since.elapsed() >= spread
                     }
-                    Defect::NoMajority => has_waiting_request || since.elapsed() >= ISOLATION_DELAY,
-                    Defect::Planned => true,
+                    ReconfigurationReason::NoMajority => {
+                        has_waiting_request || since.elapsed() >= ISOLATION_DELAY
+                    }
+                    ReconfigurationReason::Planned => true,
                 });
             if members.has_changed().unwrap_or(false) {
                 members.mark_unchanged();
@@ -297,7 +306,7 @@ impl GroupChanges {
                 };
                 owner.standby_feed.planned_move.lock().take_if(is_refused);
                 Some(peers)
-            } else if defect.is_none() && Instant::now() >= improve_at && may_grow {
+            } else if reason.is_none() && Instant::now() >= improve_at && may_grow {
                 improve_at = Instant::now() + HEARTBEAT_INTERVAL;
                 // A move can take hours, and its target may be the standby.
                 let keeps_move = |better: &GroupPeers| {
@@ -325,12 +334,12 @@ impl GroupChanges {
             if let Some(peers) = peers.filter(|_| epoch == Some(owner.get_epoch())) {
                 let ownership = self.selector.create_ownership(peers, durability);
                 let members: Vec<_> = ownership.iter_members().map(|member| &member.id).collect();
-                tracing::debug!(%tenant, ?defect, ?members, "changing the group");
+                tracing::debug!(%tenant, ?reason, ?members, "changing the group");
                 owner.change_group(&replica, ownership, None).await;
                 sleep(CHECK_INTERVAL / 10).await;
             }
             let check_due = owner.group_check_due.notified();
-            if defect.is_some() || is_unsettled || owner.standby_feed.is_move_planned() {
+            if reason.is_some() || has_unfenced_groups || owner.standby_feed.is_move_planned() {
                 _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
                 continue;
             }
@@ -345,8 +354,8 @@ impl GroupChanges {
             tokio::select! {
                 biased;
                 () = check_due => {}
-                () = self.wait_for_defect(current.standby.as_ref()) => {}
-                () = self.wait_for_defect(current.witness.as_ref()) => {}
+                () = self.wait_for_replacement_reason(current.standby.as_ref()) => {}
+                () = self.wait_for_replacement_reason(current.witness.as_ref()) => {}
                 Ok(()) = later_members.changed(), if is_improvable => {}
                 () = sleep_until(deadline) => {}
             }

@@ -114,22 +114,25 @@ impl Handovers {
             sleep_until(self.process.get_next_tick(CHECK_INTERVAL)).await;
             tasks.retain(|_, task| !task.is_finished());
             for replica in self.replicas.list_replicas() {
-                if (self.process.is_cut_off() && replica.get_owner().is_some())
+                if (self.process.is_store_unreachable() && replica.get_owner().is_some())
                     || replica.is_stalled()
                 {
                     let entry = tasks.entry(replica.tenant.clone());
-                    entry.or_insert_with(|| self.process.spawn(self.clone().pass_on(replica)));
+                    entry.or_insert_with(|| {
+                        self.process.spawn(self.clone().transfer_ownership(replica))
+                    });
                 }
             }
         }
     }
 
-    /// Passes the tenant on, with its commits in flight, if another server can store them and this one cannot.
-    async fn pass_on(self: Arc<Self>, replica: Arc<Replica>) {
+    /// Transfers the tenant, with its commits in flight, if another server can store them and this one cannot.
+    async fn transfer_ownership(self: Arc<Self>, replica: Arc<Replica>) {
         let epoch = replica.log.get_position().epoch;
         let mut successor = None;
-        if !self.process.is_cut_off() {
-            let mut is_cut_off = self.process.bucket_lease.is_cut_off.subscribe();
+        if !self.process.is_store_unreachable() {
+            let mut is_store_unreachable =
+                self.process.bucket_lease.is_store_unreachable.subscribe();
             let search = async {
                 match self.store_access.find_successor_with_prefix(&replica).await {
                     None => {
@@ -143,10 +146,10 @@ impl Handovers {
             successor = tokio::select! {
                 biased;
                 successor = search => successor,
-                _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off) => None,
+                _ = is_store_unreachable.wait_for(|is_store_unreachable| *is_store_unreachable) => None,
             };
         }
-        if successor.is_none() && self.process.is_cut_off() {
+        if successor.is_none() && self.process.is_store_unreachable() {
             successor = self.store_access.find_successor(&replica).await;
         } else if successor.is_none() {
             sleep(OWNER_PROBE_TIMEOUT).await;

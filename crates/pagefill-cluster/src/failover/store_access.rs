@@ -134,7 +134,7 @@ impl StoreAccess {
     }
 
     /// Returns once the store takes writes to the tenant's prefix from this server, or from a peer
-    /// to which it can pass the tenant on. The store must also answer GETs, which every seal needs,
+    /// to which it can transfer the tenant. The store must also answer GETs, which every seal needs,
     /// and listings on a standby or a draining server, where a takeover follows.
     /// Concurrent calls share their requests.
     pub(super) async fn wait_until_writable(self: &Arc<Self>, replica: &Arc<Replica>) {
@@ -153,7 +153,7 @@ impl StoreAccess {
                         sleep(OWNER_PROBE_TIMEOUT).await;
                         // A failover from a server that can only read must not depend on the peers' read latency.
                         let needs_peer_reads =
-                            !has_read.load(Relaxed) && !store_access.process.is_cut_off();
+                            !has_read.load(Relaxed) && !store_access.process.is_store_unreachable();
                         let successor = store_access.find_writable_successor(
                             &replica,
                             needs_peer_reads.then_some(read_timeout),
@@ -277,7 +277,7 @@ impl StoreAccess {
             && self.process.store.has_unanswered_gets()
     }
 
-    pub async fn detect_cut_off(self: Arc<Self>) {
+    pub async fn detect_store_loss(self: Arc<Self>) {
         let mut check_count = 0;
         loop {
             let next_check = self.process.get_next_tick(CHECK_INTERVAL);
@@ -287,15 +287,15 @@ impl StoreAccess {
                 false => self.is_alone_without_store().await,
             };
             check_count = if is_alone { check_count + 1 } else { 0 };
-            let is_cut_off =
+            let is_store_unreachable =
                 check_count >= CHECK_COUNT && (has_lease || self.process.store.is_unreachable());
             if self
                 .process
                 .bucket_lease
-                .is_cut_off
-                .send_replace(is_cut_off)
-                != is_cut_off
-                && is_cut_off
+                .is_store_unreachable
+                .send_replace(is_store_unreachable)
+                != is_store_unreachable
+                && is_store_unreachable
             {
                 tracing::error!(
                     "other servers reach the object store and this one does not; giving up its tenants"

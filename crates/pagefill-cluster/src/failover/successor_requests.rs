@@ -32,7 +32,7 @@ use crate::{
 const CONCURRENCY: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Longer than the silence after which a standby takes over by itself.
+/// Longer than the reply delay after which a standby takes over by itself.
 const OWNER_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a refused connection, the standby gets this long to take over by itself.
 const STANDBY_PRIORITY_DELAY: Duration = Duration::from_secs(1);
@@ -77,8 +77,8 @@ impl SuccessorRequests {
             false => HEARTBEAT_INTERVAL,
         };
         self.peers.start_ping(owner, ping_interval);
-        self.peers.get_silence(owner) >= OWNER_FAILURE_TIMEOUT
-            || (self.peers.get_load(owner)).is_some_and(|load| load.is_cut_off)
+        self.peers.get_unresponsive_duration(owner) >= OWNER_FAILURE_TIMEOUT
+            || (self.peers.get_load(owner)).is_some_and(|load| load.is_store_unreachable)
     }
 
     /// Asks for a successor to each failed owner of a replicated epoch in which this server is the

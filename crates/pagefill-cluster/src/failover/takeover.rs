@@ -99,12 +99,13 @@ impl Takeovers {
         };
         let (owner, standby) =
             tokio::join!(biased; probe(route.get_owner()), probe(route.get_standby()));
-        // To a deposed standby, mere silence may be the partition that deposed it.
-        let is_only_silent = |peer| owner.is_none() && self.peers.get_silence(peer) < Duration::MAX;
-        if is_backing_off && route.get_owner().is_some_and(is_only_silent) {
+        // To a deposed standby, a missing reply may be the partition that deposed it.
+        let is_only_unresponsive =
+            |peer| owner.is_none() && self.peers.get_unresponsive_duration(peer) < Duration::MAX;
+        if is_backing_off && route.get_owner().is_some_and(is_only_unresponsive) {
             return false;
         }
-        let has_failed = |load: Option<Load>| load.is_none_or(|load| load.is_cut_off);
+        let has_failed = |load: Option<Load>| load.is_none_or(|load| load.is_store_unreachable);
         has_failed(owner) && (has_failed(standby) || standby.is_some_and(|load| load.is_draining))
     }
 
@@ -149,9 +150,10 @@ impl Takeovers {
                 .selector
                 .choose_group(&replica.tenant, replica.get_size(), &kept),
         };
-        // With two silent peers the new group could not commit, and would need a revocation too.
-        let is_silent = |peer| self.peers.get_silence(peer) >= self.peers.get_takeover_timeout();
-        if peers.witness.is_some() && peers.iter().all(is_silent) {
+        // With two unresponsive peers the new group could not commit, and would need a revocation too.
+        let is_unresponsive =
+            |peer| self.peers.get_unresponsive_duration(peer) >= self.peers.get_takeover_timeout();
+        if peers.witness.is_some() && peers.iter().all(is_unresponsive) {
             peers = GroupPeers::default();
         }
         let durability = replica.log.lock_head().state.durability;
@@ -262,7 +264,7 @@ impl Takeovers {
                     }
                 };
             let is_declining = || {
-                self.process.is_cut_off()
+                self.process.is_store_unreachable()
                     || (self.process.is_draining()
                         && route.get_owner() != Some(&self.process.identity))
                     || replica.closing.is_cancelled()

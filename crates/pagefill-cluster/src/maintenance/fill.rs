@@ -21,7 +21,7 @@ const WORKING_SET_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a takeover, the fill leaves the links to the first requests for this long.
 const FILL_DELAY: Duration = Duration::from_millis(300);
 const WORKING_SET_DELAY: Duration = Duration::from_millis(100);
-/// How long the fill waits for a silent previous owner, which may only have stalled.
+/// How long the fill waits for an unresponsive previous owner, which may only have stalled.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const RETURN_PERIOD: Duration = Duration::from_secs(80);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,7 +69,7 @@ pub(crate) struct Fills {
 
 impl Fills {
     /// Plans to pass the tenant back if the previous owner is here again with far more of the file.
-    /// Returns false while that server is silent.
+    /// Returns false while that server is unresponsive.
     async fn plan_failback(self: &Arc<Self>, owner: &Owner, replica: &Replica) -> bool {
         let members = self.registry.get_members();
         let Some(predecessor) = members.iter().find(|member| {
@@ -106,7 +106,7 @@ impl Fills {
                 true
             }
             Some(_) => true,
-            None => self.peers.get_silence(predecessor) == Duration::MAX,
+            None => self.peers.get_unresponsive_duration(predecessor) == Duration::MAX,
         }
     }
 

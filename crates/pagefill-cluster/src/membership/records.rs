@@ -14,7 +14,7 @@ use crate::{message::wire::encode_message, version::VersionRange};
 
 pub(super) const RECORD_PREFIX: &str = pagefill_storage::MEMBER_RECORD_PREFIX;
 /// A server that has deleted its record still routes requests while it shuts down.
-const STANDING_TIMEOUT: Duration = Duration::from_secs(3600);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub(crate) fn format_record_prefix(incarnation: u64) -> String {
     format!("{RECORD_PREFIX}{incarnation:016x}/")
@@ -101,7 +101,7 @@ pub(crate) type Listing = Vec<(String, MemberRecord)>;
 
 /// Whether a sender serves this server's bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum MembershipStatus {
     Unknown,
     Verified,
     /// A listing that began after its message arrived did not have its record.
@@ -113,7 +113,7 @@ pub(crate) struct Membership {
     identity: NodeIdentity,
     cluster_name: String,
     listing: Listing,
-    standings: HashMap<u64, (Standing, Instant)>,
+    statuses: HashMap<u64, (MembershipStatus, Instant)>,
     /// The records that were read one by one since the last listing, each with its time.
     additions: Vec<((String, MemberRecord), Instant)>,
     /// Listed servers that have left, or that serve the bucket of which this one is a copy.
@@ -126,7 +126,7 @@ impl Membership {
             identity,
             cluster_name,
             listing: Vec::new(),
-            standings: HashMap::new(),
+            statuses: HashMap::new(),
             additions: Vec::new(),
             excluded: BTreeSet::new(),
         }
@@ -165,10 +165,10 @@ impl Membership {
             .map(|record| record.identity.incarnation)
             .collect();
         self.excluded.retain(|member| listed.contains(member));
-        self.standings
-            .retain(|_, (_, time)| now - *time < STANDING_TIMEOUT);
-        let verify = |member| (member, (Standing::Verified, now));
-        self.standings.extend(listed.into_iter().map(verify));
+        self.statuses
+            .retain(|_, (_, time)| now - *time < STATUS_TIMEOUT);
+        let verify = |member| (member, (MembershipStatus::Verified, now));
+        self.statuses.extend(listed.into_iter().map(verify));
         for (entry, added_at) in std::mem::take(&mut self.additions) {
             if added_at > started_at && !self.listing.contains(&entry) {
                 self.add_record(entry, added_at);
@@ -176,20 +176,25 @@ impl Membership {
         }
     }
 
-    pub fn get_standing(&self, sender: u64) -> Standing {
-        (self.standings.get(&sender)).map_or(Standing::Unknown, |(standing, _)| *standing)
+    pub fn get_membership_status(&self, sender: u64) -> MembershipStatus {
+        (self.statuses.get(&sender)).map_or(MembershipStatus::Unknown, |(status, _)| *status)
     }
 
     /// Records whether a listing that began after a message of `sender` arrived had its record.
-    pub fn decide_standing(&mut self, sender: u64, is_listed: bool, now: Instant) -> Standing {
-        let (standing, _) = self
-            .standings
+    pub fn decide_status(
+        &mut self,
+        sender: u64,
+        is_listed: bool,
+        now: Instant,
+    ) -> MembershipStatus {
+        let (status, _) = self
+            .statuses
             .entry(sender)
-            .or_insert((Standing::Foreign, now));
+            .or_insert((MembershipStatus::Foreign, now));
         if is_listed {
-            *standing = Standing::Verified;
+            *status = MembershipStatus::Verified;
         }
-        *standing
+        *status
     }
 
     pub fn is_excluded(&self, member: u64) -> bool {
@@ -274,7 +279,10 @@ mod tests {
         let mut listing = create_listing(&[&peer]);
         membership.apply_listing(listing.clone(), now, now);
         assert_eq!(membership.list_members(), std::slice::from_ref(&own));
-        assert_eq!(membership.get_standing(2), Standing::Unknown);
+        assert_eq!(
+            membership.get_membership_status(2),
+            MembershipStatus::Unknown
+        );
         // The record of an earlier release has no name.
         listing[0].1.cluster_name = None;
         membership.apply_listing(listing, now, now);
@@ -329,13 +337,19 @@ mod tests {
     fn sender_is_foreign_until_listed_and_stays_verified_after_leaving() {
         let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
         let (mut membership, now) = (Membership::new(own.clone(), "c".to_owned()), Instant::now());
-        assert_eq!(membership.get_standing(2), Standing::Unknown);
-        assert_eq!(membership.decide_standing(2, false, now), Standing::Foreign);
+        assert_eq!(
+            membership.get_membership_status(2),
+            MembershipStatus::Unknown
+        );
+        assert_eq!(
+            membership.decide_status(2, false, now),
+            MembershipStatus::Foreign
+        );
 
         membership.apply_listing(create_listing(&[&own, &peer]), now, now);
         assert_eq!(
-            membership.decide_standing(2, false, now),
-            Standing::Verified
+            membership.decide_status(2, false, now),
+            MembershipStatus::Verified
         );
         assert_eq!(membership.list_members(), [own.clone(), peer.clone()]);
 
@@ -344,7 +358,10 @@ mod tests {
         for listed in [&[&own, &peer][..], &[&own]] {
             membership.apply_listing(create_listing(listed), now, now);
             assert_eq!(membership.list_members(), std::slice::from_ref(&own));
-            assert_eq!(membership.get_standing(2), Standing::Verified);
+            assert_eq!(
+                membership.get_membership_status(2),
+                MembershipStatus::Verified
+            );
         }
     }
 }

@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     membership::records::{
-        Listing, MemberRecord, Membership, RECORD_PREFIX, Standing, format_record_prefix,
+        Listing, MemberRecord, Membership, MembershipStatus, RECORD_PREFIX, format_record_prefix,
     },
     message::wire::Rejection,
 };
@@ -187,17 +187,21 @@ impl Registry {
         Ok(self.members.borrow().clone())
     }
 
-    pub fn get_standing(&self, sender: u64) -> Standing {
-        self.membership.lock().get_standing(sender)
+    pub fn get_membership_status(&self, sender: u64) -> MembershipStatus {
+        self.membership.lock().get_membership_status(sender)
     }
 
     /// Lists only the record of `sender`, since every member does this when a rack returns.
-    async fn read_standing(&self, sender: u64, is_joining: bool) -> Result<Standing, StoreError> {
+    async fn read_membership_status(
+        &self,
+        sender: u64,
+        is_joining: bool,
+    ) -> Result<MembershipStatus, StoreError> {
         let lock = self.verifications.lock().entry(sender).or_default().clone();
         let _verifying = lock.lock().await;
-        let standing = self.get_standing(sender);
-        if standing != Standing::Unknown && !is_joining {
-            return Ok(standing);
+        let status = self.get_membership_status(sender);
+        if status != MembershipStatus::Unknown && !is_joining {
+            return Ok(status);
         }
         let (mut listing, completeness) = self.list_records(&format_record_prefix(sender)).await?;
         let entry = (listing.pop()).filter(|(_, record)| !record.is_foreign(&self.cluster_name));
@@ -218,16 +222,16 @@ impl Registry {
             membership.add_record(entry, Instant::now());
             self.publish_members(&membership);
         }
-        Ok(membership.decide_standing(sender, is_listed, Instant::now()))
+        Ok(membership.decide_status(sender, is_listed, Instant::now()))
     }
 
     /// Fails unless the bucket has the record of `sender`, which is then a member. If `is_joining`, an earlier result does not count.
     pub async fn verify_sender(&self, sender: u64, is_joining: bool) -> Result<(), Rejection> {
-        let verify = self.read_standing(sender, is_joining);
+        let verify = self.read_membership_status(sender, is_joining);
         let result = timeout(VERIFICATION_TIMEOUT, verify).await;
         (self.verifications.lock()).retain(|_, lock| Arc::strong_count(lock) > 1);
         match result {
-            Ok(Ok(Standing::Verified)) => Ok(()),
+            Ok(Ok(MembershipStatus::Verified)) => Ok(()),
             Ok(Ok(_)) => Err(Rejection::OtherBucket),
             Ok(Err(_)) | Err(_) => Err(Rejection::Unverified),
         }

@@ -137,7 +137,7 @@ pub(crate) enum TenantRequest {
     AcceptDataLoss,
     Group(MemberId, GroupRequest),
     /// Asks for the entries that `member`, an earlier process of the receiver, logged in `epoch`.
-    Donate {
+    ReadRecoveredLog {
         epoch: Epoch,
         member: MemberId,
     },
@@ -158,7 +158,7 @@ pub(crate) enum TenantRequest {
         hot_pages: Vec<PageNumber>,
     },
     /// From version 3: whether the owner's peers may confirm reads.
-    NoteCommit(CommitNotice),
+    CommitNotice(CommitNotice),
     /// From version 3: like `ProbeWrite`, for a GET and a listing.
     ProbePrefixReads,
     /// From version 3: like `ProbeWrite`, below `layers/`.
@@ -223,7 +223,7 @@ pub(crate) enum Reply {
     /// The read left stream state, or depends on a commit that is not known to be durable.
     NeedsOwner,
     Group(GroupReply),
-    Donation(Tail<Payload>),
+    RecoveredLog(Tail<Payload>),
     Standby(StandbyReport),
     PageCount(u64),
     Restored(Restoration),

@@ -157,7 +157,7 @@ impl Node {
         );
         process.spawn(self.successor_requests.clone().run_witness_watch());
         process.spawn(self.lease_renewal.clone().run_bucket_lease());
-        process.spawn(self.store_access.clone().detect_cut_off());
+        process.spawn(self.store_access.clone().detect_store_loss());
         process.spawn(self.handovers.clone().watch_owners());
         process.spawn(self.lease_renewal.clone().run_notice_collection());
         process.spawn(self.registration.clone().run_membership());

@@ -120,9 +120,9 @@ impl Node {
                     .answer_request(sender, request)
                     .await,
             ),
-            TenantRequest::Donate { epoch, member } => self
+            TenantRequest::ReadRecoveredLog { epoch, member } => self
                 .replication
-                .answer_donation_request(tenant, epoch, member),
+                .answer_recovered_log_request(tenant, epoch, member),
             TenantRequest::Follow(update) => self.follower.apply_update(tenant, update).await?,
             TenantRequest::ReadWorkingSet(read) => {
                 self.follower.read_working_set(tenant, read).await
@@ -135,8 +135,10 @@ impl Node {
                 self.routes.learn_route(tenant, route);
                 Reply::Done
             }
-            TenantRequest::NoteCommit(notice) => {
-                self.replication.get_driver(tenant).note_commit(notice);
+            TenantRequest::CommitNotice(notice) => {
+                self.replication
+                    .get_driver(tenant)
+                    .record_commit_notice(notice);
                 Reply::Done
             }
             TenantRequest::ProbeWrite => self.store_access.answer_write_probe(tenant).await,

@@ -8,9 +8,9 @@ use tokio::time::Instant;
 
 use crate::placement::{Liveness, Load};
 
-/// The silence after which a peer is `Dead`.
+/// The reply delay after which a peer is `Dead`.
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_millis(400);
-/// On a quiet network, the silence after which an owner is replaced for the sake of a write.
+/// On a quiet network, the reply delay after which an owner is replaced for the sake of a write.
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(45);
 const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(4);
 const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(12);
@@ -22,7 +22,7 @@ const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PeerHealth {
     /// How long the peer has left a ping unanswered. `Duration::MAX` once a ping has failed.
-    pub silence: Duration,
+    pub unresponsive_duration: Duration,
     pub finished_ping_count: u64,
     /// What the peer last reported.
     pub load: Option<Load>,
@@ -31,21 +31,21 @@ pub(crate) struct PeerHealth {
     mean_round_trip: Duration,
     is_pinging: bool,
     last_ping_start: Option<Instant>,
-    /// Whether the current silence or failure has been reported as a probable outage.
+    /// Whether the current unresponsive duration or failure has been reported as a probable outage.
     is_reported: bool,
 }
 
 impl PeerHealth {
-    /// Returns the last reported load, unless a ping has failed or met `threshold` of silence since.
+    /// Returns the last reported load, unless a ping has failed or met `threshold` without a reply since.
     /// A busy server reads the outcome of a ping late, when the next one may be slightly overdue.
-    pub fn get_load_unless_silent(&self, threshold: Duration) -> Option<Load> {
-        self.load.filter(|_| self.silence < threshold)
+    pub fn get_load_unless_unresponsive(&self, threshold: Duration) -> Option<Load> {
+        self.load.filter(|_| self.unresponsive_duration < threshold)
     }
 
     pub fn get_liveness(&self) -> Liveness {
-        match self.silence {
+        match self.unresponsive_duration {
             Duration::ZERO => Liveness::Alive,
-            silence if silence < FAILURE_TIMEOUT => Liveness::Suspect,
+            unresponsive_duration if unresponsive_duration < FAILURE_TIMEOUT => Liveness::Suspect,
             _ => Liveness::Dead,
         }
     }
@@ -55,8 +55,8 @@ impl PeerHealth {
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     peers: HashMap<u64, PeerHealth>,
-    /// The longest recent silence that ended in a reply, and when it ended.
-    longest_silence: Option<(Duration, Instant)>,
+    /// The longest recent reply delay that ended in a reply, and when it ended.
+    longest_reply_delay: Option<(Duration, Instant)>,
     /// The moving mean of the round trips of answered pings.
     mean_round_trip: Duration,
 }
@@ -68,27 +68,28 @@ impl FailureDetector {
 
     /// Returns the addition to a timeout. It grows when live peers have been slow to answer.
     pub fn get_jitter_margin(&self, now: Instant) -> Duration {
-        self.longest_silence
-            .map_or(Duration::ZERO, |(silence, time)| {
-                silence.mul_f64(0.5f64.powf((now - time).div_duration_f64(JITTER_HALF_LIFE)))
+        self.longest_reply_delay
+            .map_or(Duration::ZERO, |(unresponsive_duration, time)| {
+                unresponsive_duration
+                    .mul_f64(0.5f64.powf((now - time).div_duration_f64(JITTER_HALF_LIFE)))
             })
     }
 
-    /// Returns the silence after which a peer is `Suspect`.
+    /// Returns the reply delay after which a peer is `Suspect`.
     pub fn get_suspicion_timeout(&self) -> Duration {
         // Whole steps, so that a ping's first tick and its waiters agree although the mean moves.
         let step_count = (3 * self.mean_round_trip).div_duration_f64(MIN_SUSPICION_TIMEOUT);
         (MIN_SUSPICION_TIMEOUT * (step_count as u32 + 1)).min(MAX_SUSPICION_TIMEOUT)
     }
 
-    /// Returns the silence after which a request for `peer` also goes to the next server.
+    /// Returns the reply delay after which a request for `peer` also goes to the next server.
     pub fn get_hedge_timeout(&self, peer: u64) -> Duration {
         let timeout = (2 * self.get_health(peer).mean_round_trip).min(MAX_SLOW_PEER_TIMEOUT);
         let step_count = timeout.div_duration_f64(MIN_SUSPICION_TIMEOUT) as u32;
         (MIN_SUSPICION_TIMEOUT * step_count).max(self.get_suspicion_timeout())
     }
 
-    /// Returns the silence that justifies a takeover.
+    /// Returns the reply delay that justifies a takeover.
     pub fn get_takeover_timeout(&self, now: Instant) -> Duration {
         MIN_TAKEOVER_TIMEOUT + self.get_jitter_margin(now)
     }
@@ -104,22 +105,34 @@ impl FailureDetector {
         is_due
     }
 
-    /// Records that `peer` has been silent for `silence`, or has failed if that is `Duration::MAX`.
-    /// Returns true once for each outage, when the silence exceeds what jitter explains.
-    pub fn record_silence(&mut self, peer: u64, silence: Duration, now: Instant) -> bool {
-        let is_outage = silence >= MIN_SUSPICION_TIMEOUT + self.get_jitter_margin(now);
+    /// Records that `peer` has been unresponsive for `unresponsive_duration`, or has failed if that is `Duration::MAX`.
+    /// Returns true once for each outage, when the unresponsive duration exceeds what jitter explains.
+    pub fn record_unresponsive_duration(
+        &mut self,
+        peer: u64,
+        unresponsive_duration: Duration,
+        now: Instant,
+    ) -> bool {
+        let is_outage =
+            unresponsive_duration >= MIN_SUSPICION_TIMEOUT + self.get_jitter_margin(now);
         let health = self.peers.entry(peer).or_default();
-        health.silence = health.silence.max(silence);
-        if silence == Duration::MAX {
+        health.unresponsive_duration = health.unresponsive_duration.max(unresponsive_duration);
+        if unresponsive_duration == Duration::MAX {
             health.failing_since.get_or_insert(now);
         }
         is_outage && !std::mem::replace(&mut health.is_reported, true)
     }
 
-    /// Records the reply to the ping in flight, which met `silence`.
-    pub fn record_reply(&mut self, peer: u64, load: Load, silence: Duration, now: Instant) {
-        if silence.min(MAX_JITTER) > self.get_jitter_margin(now) {
-            self.longest_silence = Some((silence.min(MAX_JITTER), now));
+    /// Records the reply to the ping in flight, which was delayed by `unresponsive_duration`.
+    pub fn record_reply(
+        &mut self,
+        peer: u64,
+        load: Load,
+        unresponsive_duration: Duration,
+        now: Instant,
+    ) {
+        if unresponsive_duration.min(MAX_JITTER) > self.get_jitter_margin(now) {
+            self.longest_reply_delay = Some((unresponsive_duration.min(MAX_JITTER), now));
         }
         let health = self.peers.entry(peer).or_default();
         let round_trip = now - health.last_ping_start.unwrap_or(now);
@@ -127,7 +140,7 @@ impl FailureDetector {
             (15 * self.mean_round_trip + round_trip.min(MAX_SUSPICION_TIMEOUT)) / 16;
         let max_sample = (3 * health.mean_round_trip).max(MAX_SUSPICION_TIMEOUT);
         health.mean_round_trip = (7 * health.mean_round_trip + round_trip.min(max_sample)) / 8;
-        (health.silence, health.load) = (Duration::ZERO, Some(load));
+        (health.unresponsive_duration, health.load) = (Duration::ZERO, Some(load));
         (health.failing_since, health.is_reported) = (None, false);
     }
 
@@ -156,14 +169,15 @@ mod tests {
     fn reply_counts_until_a_later_ping_meets_the_threshold() {
         let (mut detector, now) = (FailureDetector::default(), Instant::now());
         detector.record_reply(PEER, Load::default(), Duration::ZERO, now);
-        for (silence, has_load) in [
+        for (unresponsive_duration, has_load) in [
             (MIN_SUSPICION_TIMEOUT, true),
             (MIN_TAKEOVER_TIMEOUT, false),
             (Duration::MAX, false),
         ] {
-            detector.record_silence(PEER, silence, now);
-            let load = (detector.get_health(PEER)).get_load_unless_silent(MIN_TAKEOVER_TIMEOUT);
-            assert_eq!(load.is_some(), has_load, "{silence:?}");
+            detector.record_unresponsive_duration(PEER, unresponsive_duration, now);
+            let load =
+                (detector.get_health(PEER)).get_load_unless_unresponsive(MIN_TAKEOVER_TIMEOUT);
+            assert_eq!(load.is_some(), has_load, "{unresponsive_duration:?}");
         }
     }
 
@@ -173,15 +187,16 @@ mod tests {
         assert_eq!(detector.get_health(PEER).get_liveness(), Liveness::Alive);
         assert!(detector.begin_ping(PEER, Duration::ZERO, now));
         assert!(!detector.begin_ping(PEER, Duration::ZERO, now));
-        for (silence, expected_liveness, is_report_expected) in [
+        for (unresponsive_duration, expected_liveness, is_report_expected) in [
             (4 * MILLISECOND, Liveness::Suspect, true),
             (399 * MILLISECOND, Liveness::Suspect, false),
             (400 * MILLISECOND, Liveness::Dead, false),
             (Duration::MAX, Liveness::Dead, false),
             (4 * MILLISECOND, Liveness::Dead, false),
         ] {
-            let is_reported = detector.record_silence(PEER, silence, now);
-            assert_eq!(is_reported, is_report_expected, "{silence:?}");
+            let is_reported =
+                detector.record_unresponsive_duration(PEER, unresponsive_duration, now);
+            assert_eq!(is_reported, is_report_expected, "{unresponsive_duration:?}");
             assert_eq!(detector.get_health(PEER).get_liveness(), expected_liveness);
         }
         assert_eq!(detector.get_health(PEER).failing_since, Some(now));
@@ -189,7 +204,7 @@ mod tests {
         detector.record_reply(PEER, Load::default(), Duration::ZERO, now);
         assert_eq!(detector.get_health(PEER).get_liveness(), Liveness::Alive);
         assert_eq!(detector.get_health(PEER).failing_since, None);
-        assert!(detector.record_silence(PEER, Duration::MAX, now));
+        assert!(detector.record_unresponsive_duration(PEER, Duration::MAX, now));
     }
 
     #[test]
@@ -216,7 +231,7 @@ mod tests {
         let (mut detector, now) = (FailureDetector::default(), Instant::now());
         detector.record_reply(PEER, Load::default(), 40 * MILLISECOND, now);
         assert_eq!(detector.get_takeover_timeout(now), 85 * MILLISECOND);
-        assert!(!detector.record_silence(PEER, 43 * MILLISECOND, now));
+        assert!(!detector.record_unresponsive_duration(PEER, 43 * MILLISECOND, now));
         let later = now + JITTER_HALF_LIFE;
         assert_eq!(detector.get_takeover_timeout(later), 65 * MILLISECOND);
     }

@@ -8,7 +8,7 @@ use tokio::{task::JoinHandle, time::timeout_at};
 
 use crate::{
     error::ErrorKind,
-    membership::records::Standing,
+    membership::records::MembershipStatus,
     message::{
         Reply, Request,
         wire::{Header, LeaseTerm, Message, Rejection, Response, encode_message},
@@ -120,18 +120,18 @@ impl Peers {
             // Otherwise the verification would make it a member.
             registry.set_excluded(sender, true);
         }
-        match (registry.get_standing(sender), message) {
+        match (registry.get_membership_status(sender), message) {
             (_, Message::Join) => registry.verify_sender(sender, true).await,
-            (Standing::Verified, _) => Ok(()),
+            (MembershipStatus::Verified, _) => Ok(()),
             // A ping changes nothing, and delaying it would make a new member suspect this server.
-            (Standing::Unknown, Message::Ping) => {
+            (MembershipStatus::Unknown, Message::Ping) => {
                 let registry = registry.clone();
                 self.process
                     .spawn(async move { registry.verify_sender(sender, false).await });
                 Ok(())
             }
-            (Standing::Unknown, _) => registry.verify_sender(sender, false).await,
-            (Standing::Foreign, _) => Err(Rejection::OtherBucket),
+            (MembershipStatus::Unknown, _) => registry.verify_sender(sender, false).await,
+            (MembershipStatus::Foreign, _) => Err(Rejection::OtherBucket),
         }
     }
 
@@ -146,7 +146,7 @@ impl Peers {
             Message::Ping => {
                 let mut load = dispatcher.report_load().ok_or(Rejection::Stalled)?;
                 // It must answer, or a duplicate would take its node id, but no group may choose it.
-                load.is_cut_off |= !self.process.joined.is_cancelled()
+                load.is_store_unreachable |= !self.process.joined.is_cancelled()
                     && self.process.started_at.elapsed() > JOIN_TIMEOUT;
                 Response::Load(load)
             }

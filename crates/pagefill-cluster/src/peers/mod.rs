@@ -42,7 +42,7 @@ pub(crate) struct Peers {
     pub leases: Arc<LeaseTable>,
     detection: Mutex<Detection>,
     /// Keyed by incarnation and threshold.
-    silence_waits: SharedWaits<(u64, Duration)>,
+    unresponsive_waits: SharedWaits<(u64, Duration)>,
 
     /// The protocol version of each incarnation that does not support this server's highest.
     lower_versions: Mutex<HashMap<u64, u32>>,
@@ -62,7 +62,7 @@ impl Peers {
             registry,
             leases: LeaseTable::new(),
             detection: Mutex::default(),
-            silence_waits: SharedWaits::default(),
+            unresponsive_waits: SharedWaits::default(),
 
             lower_versions: Mutex::default(),
         })
@@ -129,7 +129,7 @@ impl Peers {
                 Err(Rejection::OtherBucket) => {
                     self.registry.set_excluded(peer.incarnation, true);
                     self.update_health(peer, |detector, now| {
-                        detector.record_silence(peer.incarnation, Duration::MAX, now)
+                        detector.record_unresponsive_duration(peer.incarnation, Duration::MAX, now)
                     });
                 }
                 _ => {}

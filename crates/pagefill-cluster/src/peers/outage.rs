@@ -1,8 +1,8 @@
 //! Tells a peer's outage from a delay, by pinging other servers at the same time.
 //!
-//! A silence counts only while a host in another rack answers: otherwise this server's own link, or
+//! A missing reply counts only while a host in another rack answers: otherwise this server's own link, or
 //! the whole network, may be slow. Hosts stall independently, so if another host of the peer's rack
-//! falls silent with it, the rack is lost, and there is no need to wait out the network's jitter.
+//! becomes unresponsive with it, the rack is lost, and there is no need to wait out the network's jitter.
 
 use std::{future::pending, sync::Arc, time::Duration};
 
@@ -24,7 +24,7 @@ fn get_host(server: &NodeIdentity) -> &str {
     (server.address.rsplit_once(':')).map_or(&server.address, |(host, _)| host)
 }
 
-/// The servers whose pings explain the silence of a peer. None is on its host or on this server's.
+/// The servers whose pings explain the unresponsive duration of a peer. None is on its host or on this server's.
 #[derive(Default)]
 struct Sample<'a> {
     /// Servers of the peer's rack.
@@ -38,7 +38,7 @@ impl Peers {
         &self,
         peer: &NodeIdentity,
         members: &'a [NodeIdentity],
-        silent_owner: Option<&NodeIdentity>,
+        unresponsive_owner: Option<&NodeIdentity>,
     ) -> Sample<'a> {
         // Each server starts at its own index, so that the fleet does not ping the same few.
         let (before, after) =
@@ -47,9 +47,9 @@ impl Peers {
             ![get_host(peer), get_host(&self.process.identity)].contains(&get_host(member))
         });
         // A server that has been down for long says nothing about this moment.
-        let is_recent = |member| match self.get_silence(member) {
+        let is_recent = |member| match self.get_unresponsive_duration(member) {
             Duration::MAX => self.get_failure_duration(member) < FAILURE_TIMEOUT,
-            silence => silence < FAILURE_TIMEOUT,
+            unresponsive_duration => unresponsive_duration < FAILURE_TIMEOUT,
         };
         let mut sample = Sample::default();
         for member in others {
@@ -60,7 +60,7 @@ impl Peers {
             } else if sample.controls.len() < SAMPLED_HOST_COUNT
                 && (sample.controls.iter()).all(|control| control.rack != member.rack)
                 && self.get_liveness(member) != Liveness::Dead
-                && Some(member) != silent_owner
+                && Some(member) != unresponsive_owner
             {
                 sample.controls.push(member);
             }
@@ -83,16 +83,16 @@ impl Peers {
             .await
     }
 
-    /// Returns once `peer` has been silent for `threshold`, or for 30 ms together with its rack,
+    /// Returns once `peer` has been unresponsive for `threshold`, or for 30 ms together with its rack,
     /// and for twice as long as another rack took to answer. It never returns if `peer` answers sooner.
-    async fn wait_for_confirmed_silence(
+    async fn wait_for_confirmed_outage(
         self: &Arc<Self>,
         peer: &NodeIdentity,
         threshold: Duration,
-        silent_owner: Option<&NodeIdentity>,
+        unresponsive_owner: Option<&NodeIdentity>,
     ) {
         let members = self.registry.get_members();
-        let sample = self.sample_hosts(peer, &members, silent_owner);
+        let sample = self.sample_hosts(peer, &members, unresponsive_owner);
         let wait_for_control = async {
             let started_at = Instant::now();
             let limit = FAILURE_TIMEOUT + self.get_jitter_margin();
@@ -101,14 +101,14 @@ impl Peers {
             }
         };
         let has_rack_failed = async {
-            let (load, is_neighbour_silent) = tokio::join!(
+            let (load, is_neighbour_unresponsive) = tokio::join!(
                 biased;
                 self.probe(peer, RACK_FAILURE_TIMEOUT),
                 self.has_ping_outcome(&sample.neighbours, RACK_FAILURE_TIMEOUT, false),
             );
-            load.is_none() && is_neighbour_silent && !sample.controls.is_empty()
+            load.is_none() && is_neighbour_unresponsive && !sample.controls.is_empty()
         };
-        let wait_for_silence = async {
+        let wait_until_unresponsive = async {
             tokio::select! {
                 biased;
                 None = self.probe(peer, threshold) => {}
@@ -116,21 +116,21 @@ impl Peers {
                 else => pending().await,
             }
         };
-        tokio::join!(biased; wait_for_silence, wait_for_control);
+        tokio::join!(biased; wait_until_unresponsive, wait_for_control);
     }
 
-    /// Pings `peer`. Returns its load, or `None` once the ping fails or its silence shows an outage.
+    /// Pings `peer`. Returns its load, or `None` once the ping fails or its unresponsive duration shows an outage.
     /// The caller has already passed over `silent_owner`, so its ping is not awaited as a control.
     pub async fn probe_for_outage(
         self: &Arc<Self>,
         peer: &NodeIdentity,
         threshold: Duration,
-        silent_owner: Option<&NodeIdentity>,
+        unresponsive_owner: Option<&NodeIdentity>,
     ) -> Option<Load> {
         tokio::select! {
             biased;
             load = self.probe(peer, PING_TIMEOUT) => load,
-            () = self.wait_for_confirmed_silence(peer, threshold, silent_owner) => None,
+            () = self.wait_for_confirmed_outage(peer, threshold, unresponsive_owner) => None,
         }
     }
 
@@ -139,13 +139,13 @@ impl Peers {
         self: &Arc<Self>,
         peer: &NodeIdentity,
         threshold: Duration,
-        silent_owner: Option<&NodeIdentity>,
+        unresponsive_owner: Option<&NodeIdentity>,
     ) {
         loop {
             self.wait_for_suspicion(peer).await;
             if self.get_liveness(peer) == Liveness::Dead
                 || self
-                    .probe_for_outage(peer, threshold, silent_owner)
+                    .probe_for_outage(peer, threshold, unresponsive_owner)
                     .await
                     .is_none()
             {

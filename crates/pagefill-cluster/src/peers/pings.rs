@@ -1,7 +1,7 @@
 //! The pings that feed the `FailureDetector`, and the waits for its conclusions.
 //!
 //! Detection is on demand: a peer is pinged often only while something waits on it, so an idle
-//! cluster is nearly silent and a busy one notices a failure within a few milliseconds.
+//! cluster is nearly idle and a busy one notices a failure within a few milliseconds.
 
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
@@ -28,7 +28,7 @@ const FIRST_PING_DELAY: Duration = Duration::from_millis(1);
 const PING_INTERVAL: Duration = Duration::from_millis(20);
 /// The time between pings of a peer that is down, or whose rack may be.
 const DOWN_PING_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_SILENCE_TICK: Duration = Duration::from_millis(3);
+const MIN_PING_TICK: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(super) struct Detection {
@@ -86,32 +86,32 @@ impl Peers {
         self.get_health(peer).load
     }
 
-    /// Returns the silence of `peer` as of its last ping.
-    pub fn get_silence(&self, peer: &NodeIdentity) -> Duration {
-        self.get_health(peer).silence
+    /// Returns the unresponsive duration of `peer` as of its last ping.
+    pub fn get_unresponsive_duration(&self, peer: &NodeIdentity) -> Duration {
+        self.get_health(peer).unresponsive_duration
     }
 
     fn get_suspicion_timeout(&self) -> Duration {
         self.detection.lock().detector.get_suspicion_timeout()
     }
 
-    /// Returns the silence after which a request also goes to the next server. For a read that
+    /// Returns the reply delay after which a request also goes to the next server. For a read that
     /// costs only duplicate work, and a standby that is asked to take over waits for more itself.
     pub fn get_hedge_timeout(&self, peer: &NodeIdentity) -> Duration {
         (self.detection.lock().detector).get_hedge_timeout(peer.incarnation)
     }
 
     pub async fn wait_for_suspicion(self: &Arc<Self>, peer: &NodeIdentity) {
-        self.wait_for_silence(peer, self.get_hedge_timeout(peer))
+        self.wait_until_unresponsive(peer, self.get_hedge_timeout(peer))
             .await
     }
 
-    /// Returns the addition to a silence threshold. It grows when live peers have been slow to answer.
+    /// Returns the addition to a failure threshold. It grows when live peers have been slow to answer.
     pub fn get_jitter_margin(&self) -> Duration {
         (self.detection.lock().detector).get_jitter_margin(Instant::now())
     }
 
-    /// Returns the silence that justifies a takeover.
+    /// Returns the reply delay that justifies a takeover.
     pub fn get_takeover_timeout(&self) -> Duration {
         (self.detection.lock().detector).get_takeover_timeout(Instant::now())
     }
@@ -170,9 +170,13 @@ impl Peers {
         }
     }
 
-    pub(super) fn record_silence(self: &Arc<Self>, peer: &NodeIdentity, silence: Duration) {
+    pub(super) fn record_unresponsive_duration(
+        self: &Arc<Self>,
+        peer: &NodeIdentity,
+        unresponsive_duration: Duration,
+    ) {
         if !self.update_health(peer, |detector, now| {
-            detector.record_silence(peer.incarnation, silence, now)
+            detector.record_unresponsive_duration(peer.incarnation, unresponsive_duration, now)
         }) {
             return;
         }
@@ -187,41 +191,45 @@ impl Peers {
     }
 
     async fn run_ping(self: Arc<Self>, peer: NodeIdentity) {
-        // Silence is counted in ticks, so that a pause of this process does not count against the peer.
-        let mut silence = Duration::ZERO;
-        let count_silence = async {
+        // The delay is counted in ticks, so that a pause of this process does not count against the peer.
+        let mut unresponsive_duration = Duration::ZERO;
+        let count_ticks = async {
             // A busy runtime delays every tick, so suspicion takes only one.
             let mut tick = self.get_suspicion_timeout();
-            while silence < PING_TIMEOUT {
+            while unresponsive_duration < PING_TIMEOUT {
                 // The timer rounds up by about a millisecond.
                 sleep(tick - Duration::from_millis(1)).await;
-                silence += tick;
-                tick = MIN_SILENCE_TICK.max(silence / 8);
-                self.record_silence(&peer, silence);
+                unresponsive_duration += tick;
+                tick = MIN_PING_TICK.max(unresponsive_duration / 8);
+                self.record_unresponsive_duration(&peer, unresponsive_duration);
             }
             self.transport.disconnect(&peer.address);
         };
         let load = tokio::select! {
             biased;
             load = self.send_hedged_ping(&peer) => load,
-            () = count_silence => None,
+            () = count_ticks => None,
         };
         match load {
             // A peer that was taken for one of another bucket has found this server's record after all.
             Some(load) if !load.is_draining => self.registry.set_excluded(peer.incarnation, false),
             Some(_) => {}
-            None => self.record_silence(&peer, Duration::MAX),
+            None => self.record_unresponsive_duration(&peer, Duration::MAX),
         }
         self.update_health(&peer, |detector, now| {
             if let Some(load) = load {
-                detector.record_reply(peer.incarnation, load, silence, now);
+                detector.record_reply(peer.incarnation, load, unresponsive_duration, now);
             }
             detector.end_ping(peer.incarnation);
         });
     }
 
-    /// Returns once `peer` has been silent for `threshold`, which its last ping may already show.
-    pub async fn wait_for_silence(self: &Arc<Self>, peer: &NodeIdentity, threshold: Duration) {
+    /// Returns once `peer` has been unresponsive for `threshold`, which its last ping may already show.
+    pub async fn wait_until_unresponsive(
+        self: &Arc<Self>,
+        peer: &NodeIdentity,
+        threshold: Duration,
+    ) {
         if *peer == self.process.identity {
             return std::future::pending().await;
         }
@@ -236,10 +244,10 @@ impl Peers {
             async move { while !peers.wait_or_ping(&peer, threshold, delay, delay / 2).await {} }
         };
         let key = (peer.incarnation, threshold);
-        self.silence_waits.join_wait(key, create_wait).await;
+        self.unresponsive_waits.join_wait(key, create_wait).await;
     }
 
-    /// Returns true if `peer` reaches `threshold` of silence within `delay`. Otherwise pings it,
+    /// Returns true if `peer` reaches `threshold` without a reply within `delay`. Otherwise pings it,
     /// unless a ping started less than `max_ping_age` ago.
     async fn wait_or_ping(
         self: &Arc<Self>,
@@ -249,30 +257,31 @@ impl Peers {
         max_ping_age: Duration,
     ) -> bool {
         let mut health = self.watch_health(peer);
-        let silence = health.wait_for(|health| health.silence >= threshold);
-        let is_silent = timeout(delay, silence).await.is_ok();
+        let unresponsive_duration =
+            health.wait_for(|health| health.unresponsive_duration >= threshold);
+        let is_unresponsive = timeout(delay, unresponsive_duration).await.is_ok();
         self.start_ping(
             peer,
-            if is_silent {
+            if is_unresponsive {
                 DOWN_PING_INTERVAL
             } else {
                 max_ping_age
             },
         );
-        is_silent
+        is_unresponsive
     }
 
-    /// Like `wait_for_silence`, but does not take an old failure for a current one.
+    /// Like `wait_until_unresponsive`, but does not take an old failure for a current one.
     pub async fn wait_for_failure(self: &Arc<Self>, peer: &NodeIdentity, threshold: Duration) {
         loop {
-            self.wait_for_silence(peer, threshold).await;
+            self.wait_until_unresponsive(peer, threshold).await;
             if self.probe(peer, threshold).await.is_none() {
                 return;
             }
         }
     }
 
-    /// Pings `peer` now. Returns its load, or `None` if the ping fails or meets `threshold` of silence.
+    /// Pings `peer` now. Returns its load, or `None` if the ping fails or meets `threshold` without a reply.
     pub async fn probe(self: &Arc<Self>, peer: &NodeIdentity, threshold: Duration) -> Option<Load> {
         if *peer == self.process.identity {
             return self.dispatcher.upgrade()?.report_load();
@@ -282,14 +291,14 @@ impl Peers {
         self.start_ping(peer, Duration::ZERO);
         let is_decided = |health: &PeerHealth| {
             health.finished_ping_count != start.finished_ping_count
-                || (threshold..Duration::MAX).contains(&health.silence)
+                || (threshold..Duration::MAX).contains(&health.unresponsive_duration)
         };
         let wait_for_ping = async {
             let health = *health.wait_for(is_decided).await.ok()?;
-            health.get_load_unless_silent(threshold)
+            health.get_load_unless_unresponsive(threshold)
         };
-        // After a failed ping the silence no longer grows, so the threshold is timed here.
-        match start.silence {
+        // After a failed ping the unresponsive duration no longer grows, so the threshold is timed here.
+        match start.unresponsive_duration {
             Duration::MAX => timeout(threshold.min(self.get_takeover_timeout()), wait_for_ping)
                 .await
                 .ok()

@@ -24,7 +24,7 @@ pub(crate) struct BucketLease {
     /// When the last successful listing was sent.
     pub start: Mutex<Option<LeaseStart>>,
     /// Whether this server lacks the store while others have it. It then leaves tenants to them.
-    pub is_cut_off: watch::Sender<bool>,
+    pub is_store_unreachable: watch::Sender<bool>,
 }
 
 impl BucketLease {
@@ -34,7 +34,7 @@ impl BucketLease {
             probe_store: store.create_isolated_handle()?,
             is_pinged_without_lease: false.into(),
             start: Mutex::default(),
-            is_cut_off: watch::Sender::default(),
+            is_store_unreachable: watch::Sender::default(),
         })
     }
 

@@ -46,19 +46,19 @@ impl Process {
     }
 
     pub fn is_ready(&self) -> bool {
-        !self.is_draining() && !self.is_cut_off()
+        !self.is_draining() && !self.is_store_unreachable()
     }
 
     pub fn is_draining(&self) -> bool {
         self.draining.is_cancelled()
     }
 
-    pub fn is_cut_off(&self) -> bool {
-        *self.bucket_lease.is_cut_off.borrow()
+    pub fn is_store_unreachable(&self) -> bool {
+        *self.bucket_lease.is_store_unreachable.borrow()
     }
 
     pub fn has_store_access(&self) -> bool {
-        self.bucket_lease.is_live() && !self.is_cut_off()
+        self.bucket_lease.is_live() && !self.is_store_unreachable()
     }
 
     /// Runs `task` until the server stops.

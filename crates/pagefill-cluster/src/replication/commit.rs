@@ -4,8 +4,8 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{
-    Commit, LayerEncoder, LayerId, LayerImage, LayerKind, LogState, PageNumber, PageSource,
-    Receipt, Txid,
+    Commit, IdempotencyRecord, LayerEncoder, LayerId, LayerImage, LayerKind, LogState, PageNumber,
+    PageSource, Txid,
 };
 use pagefill_protocol::{Entry, Event, MAX_IN_FLIGHT_COUNT};
 use pagefill_storage::{run_blocking, upload_layer};
@@ -47,7 +47,7 @@ const MAX_UNSTORED_BYTES: u64 = 128 << 20;
 #[derive(Default)]
 struct Batch {
     changes: Vec<Arc<Change>>,
-    receipts: Vec<Receipt>,
+    idempotency_records: Vec<IdempotencyRecord>,
     /// The value of `submitted_bytes` before and after the last request.
     last_request_bytes: Range<u64>,
 }
@@ -64,7 +64,10 @@ impl Batch {
     /// Returns the size of the responses and of `page_set`, the result of `merge_changes`.
     fn count_record_bytes(&self, page_set: Option<&PageSet>) -> u64 {
         let pages = page_set.into_iter().flat_map(|set| set.pages.values());
-        let responses = self.receipts.iter().flat_map(|receipt| &receipt.response);
+        let responses = self
+            .idempotency_records
+            .iter()
+            .flat_map(|idempotency_record| &idempotency_record.response);
         pages.chain(responses).map(Bytes::len).sum::<usize>() as u64
     }
 }
@@ -194,11 +197,13 @@ impl PageSource for EntrySource {
 }
 
 impl Owner {
-    /// Queues the changes of one request. They enter the log together with `receipt`, or not at all.
+    /// Queues the changes of one request. They enter the log together with `idempotency_record`, or not at all.
     /// The caller holds the write lock.
-    pub fn submit_changes(&self, changes: Vec<Arc<Change>>, receipt: Receipt) {
+    pub fn submit_changes(&self, changes: Vec<Arc<Change>>, idempotency_record: IdempotencyRecord) {
         let pages = changes.iter().flat_map(|change| change.pages.iter());
-        let buffers = pages.map(|(_, page)| page).chain(&receipt.response);
+        let buffers = pages
+            .map(|(_, page)| page)
+            .chain(&idempotency_record.response);
         let byte_count = buffers.map(Bytes::len).sum::<usize>() as u64;
         let mut queue = self.commits.lock();
         queue.last_txid = changes.last().map_or(queue.last_txid, |change| change.txid);
@@ -207,7 +212,7 @@ impl Owner {
         let batch = queue.batch.get_or_insert_default();
         batch.last_request_bytes = start_bytes..start_bytes + byte_count;
         batch.changes.extend(changes);
-        batch.receipts.push(receipt);
+        batch.idempotency_records.push(idempotency_record);
         self.commit_due.notify_one();
     }
 
@@ -233,7 +238,7 @@ impl Owner {
             .await;
         }
         self.check_write_backlog(replica)?;
-        self.wait_until_settled().await
+        self.wait_until_predecessor_fenced().await
     }
 
     /// Refuses a write that could only add to a backlog.
@@ -410,7 +415,7 @@ impl Owner {
                     durable_slot_count: 0,
                     entry_count: 1,
                     layer,
-                    receipts: batch.receipts,
+                    idempotency_records: batch.idempotency_records,
                 }),
             };
             (replica.driver)

@@ -54,7 +54,7 @@ async fn deliver_notice(
     notice: CommitNotice,
 ) {
     while peers.may_support_leases(peer) {
-        let request = TenantRequest::NoteCommit(notice).address(&replica.tenant);
+        let request = TenantRequest::CommitNotice(notice).address(&replica.tenant);
         if peers.call_live(peer, request).await.is_ok() {
             return;
         }
@@ -135,7 +135,10 @@ impl Owner {
         let mut forbid = send_notice(sequence + 1, None);
         let wait_for_fence = async {
             wait_for_next_epoch().await?;
-            (self.wait_for_value(&self.is_settled, |is_settled| *is_settled)).await
+            (self.wait_for_value(&self.is_predecessor_fenced, |is_predecessor_fenced| {
+                *is_predecessor_fenced
+            }))
+            .await
         };
         tokio::select! {
             biased;
@@ -146,7 +149,9 @@ impl Owner {
 
     pub async fn run_commit_notices(self: Arc<Self>, peers: Arc<Peers>, replica: Arc<Replica>) {
         // An earlier owner's peers may confirm reads until they are fenced.
-        let fence = self.wait_for_value(&self.is_settled, |is_settled| *is_settled);
+        let fence = self.wait_for_value(&self.is_predecessor_fenced, |is_predecessor_fenced| {
+            *is_predecessor_fenced
+        });
         if fence.await.is_ok() {
             for sequence in (0..).step_by(2) {
                 self.admit_writers().await;

@@ -279,8 +279,12 @@ impl GroupDriver {
         if !std::ptr::eq(state.replica.as_ptr(), replica) {
             return;
         }
-        let unsettled = head.state.unsettled.iter().map(|(_, ownership)| ownership);
-        let members = unsettled
+        let unfenced_groups = head
+            .state
+            .unfenced_groups
+            .iter()
+            .map(|(_, ownership)| ownership);
+        let members = unfenced_groups
             .chain(&head.state.ownership)
             .flat_map(|ownership| ownership.iter_members());
         if !members.clone().eq(&state.members) {
@@ -304,7 +308,7 @@ impl GroupDriver {
             && state.readers.iter().any(|(_, reader)| !reader.is_closed())
     }
 
-    pub fn note_commit(&self, notice: CommitNotice) {
+    pub fn record_commit_notice(&self, notice: CommitNotice) {
         let mut state = self.state.lock();
         state.commit_notice = state.commit_notice.max(Some(notice));
     }

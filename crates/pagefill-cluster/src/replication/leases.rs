@@ -103,7 +103,7 @@ impl LeaseRenewal {
         *self.process.bucket_lease.start.lock() = Some(start);
         (self.process.bucket_lease.is_pinged_without_lease).store(false, Relaxed);
         if !self.process.store.has_unanswered_gets() {
-            (self.process.bucket_lease.is_cut_off).send_if_modified(std::mem::take);
+            (self.process.bucket_lease.is_store_unreachable).send_if_modified(std::mem::take);
         }
         if !finished_keys.is_empty() {
             let store = self.process.store.clone();

@@ -77,7 +77,7 @@ impl Replication {
             owner: Mutex::default(),
             follower: FollowerState::new().into(),
             follower_wakeup: Notify::new(),
-            upkeep_due: Notify::new(),
+            maintenance_due: Notify::new(),
             role_changed: Notify::new(),
             last_store_error: Mutex::default(),
             probe_window: u64::from(tail_length_hint).into(),

@@ -42,7 +42,7 @@ pub(crate) struct Owner {
     /// The epoch and txid of the log head.
     pub stored: watch::Sender<(Epoch, Txid)>,
     /// Whether every earlier group is fenced.
-    pub is_settled: watch::Sender<bool>,
+    pub is_predecessor_fenced: watch::Sender<bool>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
     pub notices: watch::Sender<NoticeState>,
@@ -76,7 +76,7 @@ impl Replication {
             durable_txid: watch::Sender::new(durable_txid),
             stored: watch::Sender::new(stored),
             commits: CommitQueue::new(txid).into(),
-            is_settled: Default::default(),
+            is_predecessor_fenced: Default::default(),
             commit_due: Default::default(),
             notices: Default::default(),
             standby_feed: Default::default(),
@@ -158,8 +158,10 @@ impl Owner {
     }
 
     /// Waits until a commit can become durable. Until then, it would only hold back the reads of its pages.
-    pub async fn wait_until_settled(&self) -> Result<(), RequestError> {
-        let wait = self.wait_for_value(&self.is_settled, |is_settled| *is_settled);
+    pub async fn wait_until_predecessor_fenced(&self) -> Result<(), RequestError> {
+        let wait = self.wait_for_value(&self.is_predecessor_fenced, |is_predecessor_fenced| {
+            *is_predecessor_fenced
+        });
         timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
             ErrorKind::Unavailable.with_message(format!(
                 "the write was refused: the tenant's previous servers were not fenced in {DURABILITY_TIMEOUT:?}"

@@ -10,7 +10,7 @@ use crate::{
     replication::{Replication, owner::Owner, replica::Replica},
 };
 
-const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(100);
+const STORE_LOSS_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Replication {
     /// Returns a redirect or a refusal if this server is not the owner and should not open the tenant.
@@ -44,18 +44,20 @@ impl Replication {
         tokio::select! {
             biased;
             result = request => result,
-            () = self.wait_for_cut_off() => Ok(Reply::Refused),
+            () = self.wait_for_store_loss() => Ok(Reply::Refused),
             // A replica that opens from now on runs none of its tasks.
             () = self.process.stopping.cancelled() => Ok(Reply::Refused),
         }
     }
 
     /// Returns once this server is cut off from the store, and a request that needs no store has had time to end.
-    pub async fn wait_for_cut_off(&self) {
-        let mut is_cut_off = self.process.bucket_lease.is_cut_off.subscribe();
-        _ = is_cut_off.wait_for(|is_cut_off| *is_cut_off).await;
+    pub async fn wait_for_store_loss(&self) {
+        let mut is_store_unreachable = self.process.bucket_lease.is_store_unreachable.subscribe();
+        _ = is_store_unreachable
+            .wait_for(|is_store_unreachable| *is_store_unreachable)
+            .await;
         // An owner's group can still confirm a read of local pages.
-        tokio::time::sleep(CUT_OFF_TIMEOUT).await;
+        tokio::time::sleep(STORE_LOSS_TIMEOUT).await;
     }
 
     /// Fails with the reply for a request that only the owner of `epoch` may execute.

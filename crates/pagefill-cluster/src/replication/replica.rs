@@ -35,7 +35,7 @@ pub(crate) struct Replica {
     pub follower: Mutex<FollowerState>,
     /// Wakes the task that does a follower's background work.
     pub follower_wakeup: Notify,
-    pub upkeep_due: Notify,
+    pub maintenance_due: Notify,
     /// Notified when a seal of this server ends, or it becomes the owner.
     pub role_changed: Notify,
     /// Why the last write to the log failed, if it did.

@@ -98,7 +98,9 @@ impl Replica {
             for commit in entries.iter().map(|entry| &entry.payload) {
                 merged.timestamp_ms = merged.timestamp_ms.max(commit.timestamp_ms);
                 merged.entry_count += commit.entry_count;
-                merged.receipts.extend_from_slice(&commit.receipts);
+                merged
+                    .idempotency_records
+                    .extend_from_slice(&commit.idempotency_records);
                 let Some(image) = &commit.layer else { continue };
                 let layer = Layer::new(&replica.log.bucket, page_size, image.clone())?;
                 let frames = layer.get_resident_frames().expect("the entry is resident");
@@ -189,7 +191,7 @@ impl Replica {
         if self.get_owner().is_none() {
             self.verify_log_end().await;
         }
-        // The seal's own commit, the receipt of a restore, follows the tail.
+        // The seal's own commit, the idempotency record of a restore, follows the tail.
         let tail = self.merge_intervals(position.epoch, &entries).await;
         seal.commits.splice(..0, tail);
         self.put_record(position, LogRecord::Seal(seal), Priority::Urgent)

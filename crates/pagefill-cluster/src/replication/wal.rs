@@ -1,8 +1,8 @@
 //! The server's write-ahead log: the entries of replicated tenants that are not in the bucket yet.
 //!
 //! All tenants share one sync. A running process answers from memory, so the files are read only
-//! after a restart, to donate entries to whoever seals their epoch. A log that is missing, damaged
-//! or older than its mark in the bucket donates nothing.
+//! after a restart, to supply entries to whoever seals their epoch. A log that is missing, damaged
+//! or older than its mark in the bucket supplies nothing.
 
 mod file;
 pub(crate) mod mark;
@@ -206,7 +206,7 @@ impl WriteAheadLog {
     }
 
     /// Returns the entries that the earlier process `incarnation` persisted in `epoch`, if that is known.
-    pub fn donate_entries(
+    pub fn read_recovered_entries(
         &self,
         tenant: &TenantName,
         epoch: Epoch,
@@ -245,15 +245,15 @@ impl WriteAheadLog {
 }
 
 impl Replication {
-    /// Answers `TenantRequest::Donate`. `Reply::Refused` says that the log is lost, which an unreadable one need not be.
-    pub fn answer_donation_request(
+    /// Answers `TenantRequest::ReadRecoveredLog`. `Reply::Refused` says that the log is lost, which an unreadable one need not be.
+    pub fn answer_recovered_log_request(
         &self,
         tenant: &TenantName,
         epoch: Epoch,
         member: MemberId,
     ) -> Reply {
-        match self.wal.donate_entries(tenant, epoch, member.0) {
-            Some(tail) => Reply::Donation(tail),
+        match self.wal.read_recovered_entries(tenant, epoch, member.0) {
+            Some(tail) => Reply::RecoveredLog(tail),
             None if self.wal.is_unread.load(Relaxed) => {
                 Reply::Failed(ErrorKind::Unavailable.with_message(format!(
                     "server {} could not read its write-ahead log",
@@ -375,7 +375,8 @@ mod tests {
     use std::path::PathBuf;
 
     use pagefill_format::{
-        Commit, LayerId, LayerKind, PageSize, Receipt, encode_resident_layer, envelope::Envelope,
+        Commit, IdempotencyRecord, LayerId, LayerKind, PageSize, encode_resident_layer,
+        envelope::Envelope,
     };
     use pagefill_protocol::Entry;
 
@@ -399,7 +400,7 @@ mod tests {
             durable_slot_count: 0,
             entry_count: 1,
             layer: Some(encode_resident_layer(id, txid, 2, PageSize::DEFAULT, pages)),
-            receipts: vec![Receipt {
+            idempotency_records: vec![IdempotencyRecord {
                 request_id: pagefill_format::RequestId::generate(),
                 response: Some("{}".into()),
             }],
@@ -451,9 +452,11 @@ mod tests {
     }
 
     #[test]
-    fn golden_log_donates_the_entries_of_its_own_process_and_epoch() {
+    fn golden_log_supplies_the_entries_of_its_own_process_and_epoch() {
         let (wal, tenant) = (recover_fixture(|_| {}), "app".parse().unwrap());
-        let tail = wal.donate_entries(&tenant, EPOCH, INCARNATION).unwrap();
+        let tail = wal
+            .read_recovered_entries(&tenant, EPOCH, INCARNATION)
+            .unwrap();
         assert_eq!((tail.first_index, tail.get_end_index()), (5, 7));
         for (entry, index) in tail.entries.iter().zip(5..) {
             let layer = entry.payload.layer.as_ref().unwrap();
@@ -462,15 +465,21 @@ mod tests {
                 [Txid::new(100 + index); 2]
             );
             assert_eq!(entry.payload.timestamp_ms, 1_700_000_000_000 + index);
-            assert_eq!(entry.payload.receipts[0].response, Some("{}".into()));
+            assert_eq!(
+                entry.payload.idempotency_records[0].response,
+                Some("{}".into())
+            );
         }
         assert_eq!(
-            wal.donate_entries(&tenant, EPOCH.next(), INCARNATION)
+            wal.read_recovered_entries(&tenant, EPOCH.next(), INCARNATION)
                 .unwrap()
                 .entries,
             []
         );
-        assert_eq!(wal.donate_entries(&tenant, EPOCH, INCARNATION - 1), None);
+        assert_eq!(
+            wal.read_recovered_entries(&tenant, EPOCH, INCARNATION - 1),
+            None
+        );
     }
 
     #[test]
@@ -489,18 +498,18 @@ mod tests {
     }
 
     #[test]
-    fn log_donates_after_many_restarts() {
+    fn log_supplies_entries_after_many_restarts() {
         let directory = tempfile::tempdir().unwrap();
         let wal = WriteAheadLog::default();
         let (mut files, _) = LogFiles::open(directory.path(), LOG_ID, 0, 0);
         (files.write_batch(Some((0..300).collect()), vec![create_run(5)])).unwrap();
         wal.recover_entries(directory.path(), 0, LOG_ID, None, 300);
-        let tail = wal.donate_entries(&"app".parse().unwrap(), EPOCH, 0);
+        let tail = wal.read_recovered_entries(&"app".parse().unwrap(), EPOCH, 0);
         assert_eq!(tail.unwrap().get_end_index(), 6);
     }
 
     #[test]
-    fn log_that_is_behind_its_mark_donates_nothing() {
+    fn log_that_is_behind_its_mark_supplies_nothing() {
         let changes: [fn(&mut Mark); 2] = [
             |mark| mark.position.sequence += 1,
             |mark| mark.position.incarnation = 99,
@@ -508,7 +517,7 @@ mod tests {
         for change_mark in changes {
             let wal = recover_fixture(change_mark);
             assert_eq!(
-                wal.donate_entries(&"app".parse().unwrap(), EPOCH, INCARNATION),
+                wal.read_recovered_entries(&"app".parse().unwrap(), EPOCH, INCARNATION),
                 None
             );
         }

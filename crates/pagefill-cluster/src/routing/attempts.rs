@@ -33,7 +33,7 @@ const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 type AbandonedCall<'a> = BoxFuture<'a, Option<Reply>>;
 
 impl Router {
-    /// Returns once `owner` has fallen silent and another server or a later epoch has taken the place of `route`.
+    /// Returns once `owner` has become unresponsive and another server or a later epoch has taken the place of `route`.
     async fn wait_for_successor(
         &self,
         tenant: &TenantName,
@@ -46,7 +46,8 @@ impl Router {
             _ = self.request_owner(tenant, prefetch, true).await;
             // A retry would go straight to the same process, which still has the first attempt.
             let is_same_receiver = |newer: &Route| {
-                newer.get_owner() == Some(owner) && self.peers.get_silence(owner) < FAILURE_TIMEOUT
+                newer.get_owner() == Some(owner)
+                    && self.peers.get_unresponsive_duration(owner) < FAILURE_TIMEOUT
             };
             if (self.routes.get_route(tenant))
                 .is_some_and(|newer| newer.supersedes(Some(route)) && !is_same_receiver(&newer))
@@ -67,15 +68,17 @@ impl Router {
         route: &Route,
         request: TenantRequest,
     ) -> Option<(NodeIdentity, Request)> {
-        let is_reachable = |peer: &&NodeIdentity| self.peers.get_silence(peer) < FAILURE_TIMEOUT;
+        let is_reachable =
+            |peer: &&NodeIdentity| self.peers.get_unresponsive_duration(peer) < FAILURE_TIMEOUT;
         let owner = route.get_owner()?;
         if is_reachable(&owner) {
             return Some((owner.clone(), request.address(tenant)));
         }
-        // An owner that keeps the tenant although it is silent here is cut off from this server alone.
+        // An owner that keeps the tenant although it is unresponsive here is cut off from this server alone.
         let relay = Request::Relay(owner.clone(), tenant.clone(), request.into());
         let has_answered = |peer: &NodeIdentity| {
-            self.peers.get_load(peer).is_some() && self.peers.get_silence(peer).is_zero()
+            self.peers.get_load(peer).is_some()
+                && self.peers.get_unresponsive_duration(peer).is_zero()
         };
         let receiver = (route.get_standby().filter(is_reachable).cloned())
             .or_else(|| self.iter_candidates(tenant, Some(route)).find(has_answered))?;
@@ -122,7 +125,8 @@ impl Router {
             };
             let is_usable = |route: Route| {
                 route.get_owner().is_some_and(|owner| {
-                    self.peers.get_silence(owner) < self.peers.get_hedge_timeout(owner)
+                    self.peers.get_unresponsive_duration(owner)
+                        < self.peers.get_hedge_timeout(owner)
                 })
             };
             if needs_lookup || !find_route().is_some_and(is_usable) {
@@ -203,7 +207,7 @@ impl Router {
                     });
                     retry.attempt_count += 1;
                 }
-                // An owner fails a retry only after it has found no receipt, or says that it cannot tell.
+                // An owner fails a retry only after it has found no idempotency record, or says that it cannot tell.
                 Ok(Reply::Failed(error)) => return Err(error),
                 Ok(reply) => return Ok(reply),
             }
@@ -216,7 +220,7 @@ impl Router {
         }
     }
 
-    /// Returns the response to `call`, unless `peer` stays silent for `FAILURE_TIMEOUT`.
+    /// Returns the response to `call`, unless `peer` stays unresponsive for `FAILURE_TIMEOUT`.
     async fn wait_for_late_response(
         &self,
         peer: NodeIdentity,
@@ -225,12 +229,12 @@ impl Router {
         tokio::select! {
             biased;
             reply = call => reply.ok().filter(|reply| matches!(reply, Reply::Response { .. })),
-            () = self.peers.wait_for_silence(&peer, FAILURE_TIMEOUT) => None,
+            () = self.peers.wait_until_unresponsive(&peer, FAILURE_TIMEOUT) => None,
         }
     }
 
     /// Like `send_attempts`, but the first abandoned call stays open. No retry can replay a response
-    /// that is too large for a receipt, whereas an owner that was only slow still sends it.
+    /// that is too large for an idempotency record, whereas an owner that was only slow still sends it.
     pub(super) async fn send_pipeline(
         &self,
         tenant: &TenantName,

@@ -1,4 +1,4 @@
-//! Tries a tenant's servers in order, and hedges to the next when one falls silent.
+//! Tries a tenant's servers in order, and hedges to the next when one becomes unresponsive.
 
 use std::{future::ready, pin::pin, time::Duration};
 
@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Passing over a standby or a later candidate makes another server open the tenant. That adds load
-/// to a cluster that may only be slow, so it takes this much silence plus the ping jitter margin.
+/// to a cluster that may only be slow, so it takes this long without a reply plus the ping jitter margin.
 const FALLBACK_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// While a fallback candidate has a request, its router pings a replicated group's owner this often.
@@ -62,7 +62,9 @@ impl Router {
                 .filter(|member| !named.contains(member))
                 .collect();
             ranked.truncate(8 * MAX_CANDIDATE_COUNT);
-            ranked.sort_by_cached_key(|member| self.peers.get_silence(member) >= FAILURE_TIMEOUT);
+            ranked.sort_by_cached_key(|member| {
+                self.peers.get_unresponsive_duration(member) >= FAILURE_TIMEOUT
+            });
             // This server comes last at the latest, in case it is the only one left.
             let others = ranked.into_iter().take(MAX_CANDIDATE_COUNT).cloned();
             others
@@ -73,7 +75,7 @@ impl Router {
     }
 
     /// Returns the reply to the call of `candidate` among `calls`, unless that call fails or is
-    /// refused, or `candidate` stays silent for `FAILURE_TIMEOUT`.
+    /// refused, or `candidate` stays unresponsive for `FAILURE_TIMEOUT`.
     async fn wait_for_slow_candidate(
         &self,
         candidate: &NodeIdentity,
@@ -86,7 +88,7 @@ impl Router {
                 (Ok(Reply::Failed(_) | Reply::Refused) | Err(_), ..) => None,
                 (Ok(reply), ..) => Some(reply),
             },
-            () = self.peers.wait_for_silence(candidate, FAILURE_TIMEOUT) => None,
+            () = self.peers.wait_until_unresponsive(candidate, FAILURE_TIMEOUT) => None,
         }
     }
 
@@ -121,7 +123,7 @@ impl Router {
     }
 
     /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
-    /// falls silent. Earlier calls stay open, and the first useful reply wins. An error ends the
+    /// becomes unresponsive. Earlier calls stay open, and the first useful reply wins. An error ends the
     /// search, but a later candidate's yields to the reply of a first one that was only slow.
     async fn try_candidates(
         &self,
@@ -174,7 +176,7 @@ impl Router {
                     // Requests would only pile up behind a ping that has long gone unanswered.
                     Some(peer)
                         if (FAILURE_TIMEOUT..Duration::MAX)
-                            .contains(&self.peers.get_silence(&peer)) =>
+                            .contains(&self.peers.get_unresponsive_duration(&peer)) =>
                     {
                         if replicated_owner == Some(&peer) {
                             unreached_owner = replicated_owner;

@@ -11,7 +11,7 @@ use crate::message::{Reply, route::Route};
 
 /// The route of a tenant that nobody owns any more is dropped after this.
 const ROUTE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(3600);
-/// A retried write is looked up among the receipts after its route's txid, and the log keeps those
+/// A retried write is looked up among the idempotency records after its route's txid, and the log keeps those
 /// of about a second of the busiest tenant. A write therefore starts from a route no older than this.
 const MAX_WRITE_ROUTE_AGE: Duration = Duration::from_millis(300);
 

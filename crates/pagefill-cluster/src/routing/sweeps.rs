@@ -47,10 +47,10 @@ impl Router {
         }
     }
 
-    /// Once both servers of `route` are silent, asks the route holders for a newer one.
+    /// Once both servers of `route` are unresponsive, asks the route holders for a newer one.
     /// It never returns if they have none.
     ///
-    /// Asking moves no tenant, so it waits only for the suspicion silence of the standby, where
+    /// Asking moves no tenant, so it waits only for the suspicion timeout of the standby, where
     /// `try_candidates` waits 100 ms or more. Both waits share the same pings.
     pub(super) async fn find_newer_route(&self, tenant: &TenantName, route: &Route) -> Route {
         for peer in [route.get_owner(), route.get_standby()]
@@ -100,7 +100,7 @@ impl Router {
     }
 
     pub async fn run_route_sweeps(self: Arc<Self>) {
-        let meet_members = async {
+        let visit_joining_members = async {
             let (mut members, mut visited) = (self.registry.members.subscribe(), BTreeSet::new());
             loop {
                 self.visit_new_members(&mut visited).await;
@@ -121,6 +121,6 @@ impl Router {
                 }
             }
         };
-        tokio::join!(biased; meet_members, sweep);
+        tokio::join!(biased; visit_joining_members, sweep);
     }
 }

@@ -24,11 +24,11 @@ use crate::{
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
-/// With no write waiting, a standby tolerates this much silence, as reads are answered meanwhile.
+/// With no write waiting, a standby waits this long without a reply, as reads are answered meanwhile.
 const IDLE_FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With no write waiting, a takeover leaves the store to the first reads for up to twice this.
 const IDLE_TAKEOVER_DELAY: Duration = Duration::from_millis(200);
-const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica with no role is closed after this long without a request.
 const IDLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
 /// Larger updates are decompressed on a blocking thread, as 4 MiB would hold a worker for 10 ms.
@@ -54,12 +54,12 @@ impl Replica {
         if !has_caught_up || is_behind || last_update_at.elapsed() > 3 * HEARTBEAT_INTERVAL {
             self.probe_log().await?;
             *last_probe = Instant::now();
-            self.upkeep_due.notify_one();
+            self.maintenance_due.notify_one();
         }
         if update.is_some_and(|(_, revision, _)| revision > self.log.lock_head().manifest.revision)
         {
             self.log.refresh_manifest(Priority::Commit).await?;
-            self.upkeep_due.notify_one();
+            self.maintenance_due.notify_one();
         }
         Ok(())
     }
@@ -93,7 +93,7 @@ impl Follower {
             .follower
             .lock()
             .test_update(|last| last.is_owner_complete == update.is_owner_complete);
-        let is_upkeep_due = !update.records.is_empty()
+        let is_maintenance_due = !update.records.is_empty()
             || update.hot_pages.is_some()
             || update.is_move_planned
             || !is_completeness_known;
@@ -132,8 +132,8 @@ impl Follower {
         (follower.update, follower.last_use) = (Some((update, Instant::now())), Instant::now());
         let is_ready = follower.is_ready;
         drop(follower);
-        if is_upkeep_due {
-            replica.upkeep_due.notify_one();
+        if is_maintenance_due {
+            replica.maintenance_due.notify_one();
         }
         Ok(Reply::Standby(StandbyReport {
             is_current,
@@ -143,7 +143,7 @@ impl Follower {
         }))
     }
 
-    /// Returns whether a silent owner is to be replaced although no write needs it.
+    /// Returns whether an unresponsive owner is to be replaced although no write needs it.
     ///
     /// If this server is the one that is cut off, its seal would land when the partition ends and
     /// depose a healthy owner. So it first reaches the bucket, and then calls the owner on the data
@@ -174,14 +174,14 @@ impl Follower {
             .as_ref()
             .map(|(_, time)| *time);
         let is_known_alive = !is_owner_needed
-            && self.peers.get_silence(owner).is_zero()
+            && self.peers.get_unresponsive_duration(owner).is_zero()
             && !self.registry.has_other_process(owner)
             && last_update_at
                 .is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL + CHECK_INTERVAL);
         let has_failed = !is_known_alive
             && match self.peers.probe(owner, IDLE_FAILURE_TIMEOUT).await {
-                // Without outgoing connections it cannot pass the tenant on by itself.
-                Some(load) => load.is_cut_off,
+                // Without outgoing connections it cannot transfer the tenant by itself.
+                Some(load) => load.is_store_unreachable,
                 None => self.confirm_owner_failure(replica, owner).await,
             };
         has_failed.then_some(TakeoverCause::Demand { has_request: false })
@@ -189,7 +189,7 @@ impl Follower {
 
     /// Follows the log, stands by or takes over as the log's ownership calls for, and closes an unused replica.
     pub async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
-        let mut upkeep = None;
+        let mut maintenance = None;
         let (mut last_probe, mut retry_delay) = (Instant::now(), CHECK_INTERVAL);
         loop {
             _ = timeout_at(
@@ -198,7 +198,7 @@ impl Follower {
             )
             .await;
             while replica.get_owner().is_some() {
-                upkeep = None;
+                maintenance = None;
                 // Stepping down sends this.
                 replica.follower_wakeup.notified().await;
             }
@@ -217,10 +217,10 @@ impl Follower {
             if replica.is_deleted() || is_unused {
                 return self.replication.spawn_closure(replica);
             }
-            upkeep = is_standby.then(|| {
-                upkeep.take().unwrap_or_else(|| {
+            maintenance = is_standby.then(|| {
+                maintenance.take().unwrap_or_else(|| {
                     AbortOnDropHandle::new(tokio::spawn(
-                        self.clone().run_standby_upkeep(replica.clone()),
+                        self.clone().run_standby_maintenance(replica.clone()),
                     ))
                 })
             });
@@ -252,7 +252,7 @@ impl Follower {
     }
 
     /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
-    async fn run_standby_upkeep(self: Arc<Self>, replica: Arc<Replica>) {
+    async fn run_standby_maintenance(self: Arc<Self>, replica: Arc<Replica>) {
         loop {
             let (is_move_planned, may_trim) = {
                 let follower = replica.follower.lock();
@@ -260,7 +260,7 @@ impl Follower {
                     || !follower.may_regain_ownership();
                 (follower.is_move_planned(), may_trim)
             };
-            let upkeep = async {
+            let maintenance = async {
                 self.maintain_working_set(&replica).await?;
                 replica.follower.lock().is_ready = true;
                 let is_move_cancelled = async {
@@ -283,14 +283,14 @@ impl Follower {
                     (false, _) => Ok(()),
                 }
             };
-            match upkeep.await {
+            match maintenance.await {
                 Ok(()) => {
-                    _ = timeout(RETURN_PERIOD, replica.upkeep_due.notified()).await;
+                    _ = timeout(RETURN_PERIOD, replica.maintenance_due.notified()).await;
                     // Meanwhile more updates arrive, and a checkpoint moves the volume onto them.
-                    sleep(UPKEEP_INTERVAL).await;
+                    sleep(MAINTENANCE_INTERVAL).await;
                 }
                 Err(error) => {
-                    tracing::warn!(tenant = %replica.tenant, %error, "standby upkeep failed");
+                    tracing::warn!(tenant = %replica.tenant, %error, "standby maintenance failed");
                     sleep(CHECK_INTERVAL).await;
                 }
             }

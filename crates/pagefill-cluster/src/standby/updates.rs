@@ -98,7 +98,7 @@ impl StandbyUpdates {
                 .filter(|planned| planned.target == standby),
             replica.log.lock_head().manifest.revision,
         );
-        let is_answering = self.peers.get_silence(&standby).is_zero();
+        let is_answering = self.peers.get_unresponsive_duration(&standby).is_zero();
         if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
             return;
         }

@@ -115,7 +115,7 @@ async fn read_is_answered_if_its_server_shuts_down_while_it_opens_the_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refusing_owner_does_not_prolong_the_wait_for_a_silent_fallback() {
+async fn refusing_owner_does_not_prolong_the_wait_for_an_unresponsive_fallback() {
     let cluster = Cluster::start(7, Durability::Replicated).await;
     let group @ [owner, standby, witness] = cluster.get_group(0).await;
     let outsiders = Vec::from_iter((0..7).filter(|index| !group.contains(index)));
@@ -146,7 +146,7 @@ async fn refusing_owner_does_not_prolong_the_wait_for_a_silent_fallback() {
         assert!(count_reads(owner) >= 3, "the owner was not called again");
         assert_eq!(iter_fallbacks().count(), 1);
         cluster.isolate_server(iter_fallbacks().next().unwrap());
-        // Confirming the silence takes two such delays, so the refusal arrives meanwhile.
+        // Confirming the unresponsive duration takes two such delays, so the refusal arrives meanwhile.
         for process in &cluster.processes {
             let link = [&process.address, &cluster.processes[router].address].map(String::clone);
             (cluster.network.reply_delays.lock()).insert(link, Duration::from_millis(80));

@@ -51,7 +51,7 @@ impl Fixture {
     fn silence_racks(&self, ids: &[&str]) -> &Node {
         let is_lost = |id: &str| ids.iter().any(|lost_id| lost_id[..1] == id[..1]);
         for id in self.nodes.keys().filter(|id| is_lost(id)) {
-            self.network.silent_ids.lock().insert(id.clone());
+            self.network.unresponsive_ids.lock().insert(id.clone());
             self.network.stores.lock()[id].config_mut(|config| {
                 let delay = Duration::from_secs(3600);
                 (config.wait_get_per_call, config.wait_put_per_call) = (delay, delay);
@@ -101,7 +101,7 @@ async fn owner_that_stalls_under_a_write_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn silent_rack_is_replaced_sooner_than_a_silent_server() {
+async fn unresponsive_rack_is_replaced_sooner_than_an_unresponsive_server() {
     let fixture = Fixture::start().await;
     let router = fixture.silence_racks(&[&fixture.owner]);
     let duration = fixture.time_statement(router, INSERT).await;
@@ -109,7 +109,7 @@ async fn silent_rack_is_replaced_sooner_than_a_silent_server() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn witness_answers_soon_after_the_racks_of_owner_and_standby_fall_silent() {
+async fn witness_answers_soon_after_the_racks_of_owner_and_standby_become_unresponsive() {
     for (sql, limit_ms) in [("SELECT * FROM item", 50), (INSERT, 2180)] {
         let fixture = Fixture::start().await;
         let router = fixture.silence_racks(&[&fixture.owner, &fixture.standby]);

@@ -21,7 +21,7 @@ use crate::{
 const PUT_LATENCY: Duration = Duration::from_millis(50);
 const COMMIT_COUNT: u64 = 300;
 
-/// Commits once a millisecond while the witness is silent. Returns each commit's latency, ascending.
+/// Commits once a millisecond while the witness is unresponsive. Returns each commit's latency, ascending.
 async fn measure_latencies(durability: Durability) -> Vec<Duration> {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 3).await;
@@ -38,7 +38,10 @@ async fn measure_latencies(durability: Durability) -> Vec<Duration> {
     assert_eq!(status.is_replicating, durability == Durability::Replicated);
     let owner_id = status.owner.unwrap();
     network.stores.lock()[&owner_id].config_mut(|config| config.wait_put_per_call = PUT_LATENCY);
-    network.silent_ids.lock().insert(status.witness.unwrap());
+    network
+        .unresponsive_ids
+        .lock()
+        .insert(status.witness.unwrap());
 
     let mut commits = JoinSet::new();
     for _ in 0..COMMIT_COUNT {

@@ -386,7 +386,7 @@ async fn replaced_owner_does_not_report_its_old_status() {
         cluster.get_status_error(owner).await,
         ErrorKind::Unavailable
     );
-    cluster.network.silent_ids.lock().clear();
+    cluster.network.unresponsive_ids.lock().clear();
     sleep(4 * SETTLING_TIME).await;
     let expected = cluster.get_status(standby).await;
     let actual = cluster.get_status(owner).await;

@@ -34,7 +34,7 @@ async fn lose_owner_and_standby(
             config.wait_list_per_call = Duration::from_secs(3600);
             config.wait_put_per_call = config.wait_list_per_call;
         });
-        network.silent_ids.lock().insert(id.clone());
+        network.unresponsive_ids.lock().insert(id.clone());
     }
     sleep(Duration::from_secs(30)).await;
     nodes.swap(0, status.witness.as_ref().unwrap().parse().unwrap());

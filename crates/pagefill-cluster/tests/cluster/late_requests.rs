@@ -181,7 +181,7 @@ async fn late_drain_is_not_applied() {
         .drain_node("1")
         .await
         .unwrap_err();
-    cluster.network.silent_ids.lock().clear();
+    cluster.network.unresponsive_ids.lock().clear();
     let messages = cluster.network.messages.lock().clone().into_iter();
     let messages = messages.filter(|(address, _)| *address == target.address);
     join_all(messages.map(|(_, message)| target.node.handle_message(message))).await;
@@ -366,16 +366,17 @@ async fn retried_restore_whose_seal_had_a_tail_is_applied_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn retried_restore_whose_receipt_was_just_evicted_is_not_applied_again() {
-    const RECEIPT_COUNT: usize = 2048;
+async fn retried_restore_whose_idempotency_record_was_just_evicted_is_not_applied_again() {
+    const IDEMPOTENCY_RECORD_COUNT: usize = 2048;
     let scenario = Scenario::start(Durability::Bucket).await;
     let (cluster, owner) = (&scenario.cluster, scenario.owner);
-    let writes = join_all((0..16).map(|_| cluster.insert_rows(owner, RECEIPT_COUNT / 16)));
+    let writes =
+        join_all((0..16).map(|_| cluster.insert_rows(owner, IDEMPOTENCY_RECORD_COUNT / 16)));
     let error = scenario.retry_restore_after(writes).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
     assert_eq!(
         cluster.count_rows(owner).await.unwrap(),
-        RECEIPT_COUNT as u64
+        IDEMPOTENCY_RECORD_COUNT as u64
     );
 }
 
@@ -410,7 +411,7 @@ async fn check_replayed_responses(sql: &str, request_count: usize, later_row_cou
 }
 
 #[tokio::test(start_paused = true)]
-async fn retry_finds_its_receipt_after_more_commits_than_the_log_state_keeps() {
+async fn retry_finds_its_idempotency_record_after_more_commits_than_the_log_state_keeps() {
     check_replayed_responses(INSERT, 1, 3000).await;
 }
 
@@ -482,7 +483,7 @@ async fn deposed_owner_does_not_show_a_write_absent_that_is_in_its_successors_se
             .await
             .is_err()
     );
-    cluster.network.silent_ids.lock().clear();
+    cluster.network.unresponsive_ids.lock().clear();
     cluster.crash_servers(&[standby]);
     let first_count = cluster.count_rows(owner).await.unwrap();
     sleep(SETTLING_TIME).await;
@@ -773,7 +774,7 @@ async fn standby_that_relays_its_own_write_waits_for_the_lease_to_expire() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn wait_for_a_silent_router_is_not_a_transactions_idle_time() {
+async fn wait_for_an_unresponsive_router_is_not_a_transactions_idle_time() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let crash_router = async {
         sleep(4 * SECOND).await;

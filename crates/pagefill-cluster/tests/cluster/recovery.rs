@@ -50,7 +50,7 @@ async fn crash_group() -> (Cluster, [usize; 3], usize) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn old_copy_of_one_log_does_not_decide_while_a_member_is_silent() {
+async fn old_copy_of_one_log_does_not_decide_while_a_member_is_unresponsive() {
     let mut cluster = Cluster::start(3, Durability::Replicated).await;
     let group @ [owner, standby, witness] = cluster.get_group(0).await;
     // The first commit is followed by a mark, and the next mark is 2 s later.
@@ -120,7 +120,7 @@ async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
     sleep(2 * SETTLING_TIME).await;
     cluster
         .network
-        .silent_ids
+        .unresponsive_ids
         .lock()
         .remove(&cluster.processes[standby].address);
     sleep(2 * SETTLING_TIME).await;
@@ -128,7 +128,7 @@ async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loss_is_not_accepted_while_a_silent_member_is_running() {
+async fn loss_is_not_accepted_while_an_unresponsive_member_is_running() {
     let cluster = Cluster::start(4, Durability::Replicated).await;
     let group = cluster.get_group(0).await;
     let outsider = (0..4).find(|index| !group.contains(index)).unwrap();
@@ -298,7 +298,7 @@ async fn process_that_was_slow_to_start_does_not_replace_the_mark_of_a_later_one
     let mut cluster = Cluster::start(3, Durability::Replicated).await;
     cluster.crash_servers(&[0]);
     let (network, directory) = (cluster.network.clone(), tempfile::tempdir().unwrap());
-    network.silent_ids.lock().insert("slow".into());
+    network.unresponsive_ids.lock().insert("slow".into());
     let start_slow_process =
         network.start_process(directory.path(), "0", "slow", Default::default());
     let start_later_process = async {

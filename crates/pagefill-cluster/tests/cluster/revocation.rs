@@ -93,7 +93,10 @@ async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
     let is_outside = |index: &usize| !group.contains(&Some(index.to_string()));
     let reader_index = (0..nodes.len()).find(is_outside).unwrap();
     let (reader, other) = (&nodes[reader_index], &nodes[(reader_index + 1) % 4]);
-    network.silent_ids.lock().insert(reader_index.to_string());
+    network
+        .unresponsive_ids
+        .lock()
+        .insert(reader_index.to_string());
     // Calls to the reader now fail at once, and not after a timeout.
     network.nodes.lock().remove(&reader_index.to_string());
     read_with_token(reader, &tenant).await.unwrap();
@@ -161,7 +164,7 @@ async fn close_with_a_revoked_token_is_refused_but_frees_its_stream() {
 
 /// `revoke` waits for a server that it cannot call only if that server has a record.
 #[tokio::test(start_paused = true)]
-async fn server_that_is_cut_off_from_its_peers_keeps_its_record() {
+async fn server_that_is_partitioned_from_its_peers_keeps_its_record() {
     let directory = TempDir::new().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 2).await;
     let store = Store::from_object_store(network.bucket.clone(), Default::default());
@@ -170,7 +173,7 @@ async fn server_that_is_cut_off_from_its_peers_keeps_its_record() {
             .unwrap()
             .len()
     };
-    network.silent_ids.lock().insert("1".to_owned());
+    network.unresponsive_ids.lock().insert("1".to_owned());
     for second in 0..17 * 60 {
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(count_records().await, nodes.len(), "after {second} s");
@@ -190,7 +193,7 @@ async fn revocation_outlasts_the_manifest_of_a_reader_without_a_record() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (network, nodes) = start_cluster(directory.path(), 2).await;
     nodes[0].tenants.create_tenant(&tenant).await.unwrap();
-    network.silent_ids.lock().insert("1".to_owned());
+    network.unresponsive_ids.lock().insert("1".to_owned());
     // Any server answers for a tenant without an owner. This one neither becomes that nor registers.
     network.stores.lock()["1"]
         .config_mut(|config| config.wait_put_per_call = Duration::from_secs(60));

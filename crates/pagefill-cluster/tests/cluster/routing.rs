@@ -1,4 +1,4 @@
-//! Which servers a request reaches when its owner falls silent. Time is virtual.
+//! Which servers a request reaches when its owner becomes unresponsive. Time is virtual.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -68,7 +68,11 @@ async fn first_read_through_any_server_goes_once_to_the_owner_and_once_to_the_st
     const SQL: &str = "SELECT count(*) AS row_count FROM item";
     let fixture = Fixture::start_large_cluster().await;
     let ids = fixture.get_owner_and_standby().await;
-    fixture.network.silent_ids.lock().insert(ids[0].clone());
+    fixture
+        .network
+        .unresponsive_ids
+        .lock()
+        .insert(ids[0].clone());
     let started_at = Instant::now();
     let routers = fixture.list_new_routers(&ids).into_iter();
     let router_count = routers.len();
@@ -89,7 +93,7 @@ async fn first_read_through_any_server_goes_once_to_the_owner_and_once_to_the_st
     assert_eq!(read_counts, ids.map(|id| (id, router_count)).into());
 }
 
-/// The routers' copy of the route is older than the receipts that the log keeps.
+/// The routers' copy of the route is older than the idempotency records that the log keeps.
 #[tokio::test(start_paused = true)]
 async fn write_with_an_old_route_has_a_known_outcome_after_a_failover() {
     const SQL: &str = "INSERT INTO item VALUES (1)";
@@ -103,7 +107,11 @@ async fn write_with_an_old_route_has_a_known_outcome_after_a_failover() {
             .await
             .unwrap();
     }
-    fixture.network.silent_ids.lock().insert(ids[0].clone());
+    fixture
+        .network
+        .unresponsive_ids
+        .lock()
+        .insert(ids[0].clone());
     let router = fixture.list_new_routers(&ids)[0];
     execute_sql(router, tenant, SQL).await.unwrap();
     let response = execute_sql(router, tenant, "SELECT count(*) FROM item")
@@ -151,14 +159,22 @@ async fn owner_that_is_lost_soon_after_its_standby_loses_no_write() {
         let fixture = Fixture::start_large_cluster().await;
         let ids = fixture.get_owner_and_standby().await;
         let (router, tenant) = (fixture.list_new_routers(&ids)[0], &fixture.tenant);
-        fixture.network.silent_ids.lock().insert(ids[1].clone());
+        fixture
+            .network
+            .unresponsive_ids
+            .lock()
+            .insert(ids[1].clone());
         let (started_at, mut write_count) = (Instant::now(), 0);
         while started_at.elapsed() < Duration::from_millis(delay_ms) {
             execute_sql(router, tenant, SQL).await.unwrap();
             write_count += 1;
             sleep(Duration::from_millis(100)).await;
         }
-        fixture.network.silent_ids.lock().insert(ids[0].clone());
+        fixture
+            .network
+            .unresponsive_ids
+            .lock()
+            .insert(ids[0].clone());
         execute_sql(router, tenant, SQL).await.unwrap();
         // The old owner still reaches the bucket, and must not answer from its lease.
         for node in [router, fixture.get_node(&ids[0])] {
@@ -171,11 +187,11 @@ async fn owner_that_is_lost_soon_after_its_standby_loses_no_write() {
 
 /// It reaches the bucket, and to it every other member has been down for the expiry timeout.
 #[tokio::test(start_paused = true)]
-async fn server_that_is_cut_off_does_not_empty_the_membership() {
+async fn server_that_is_partitioned_does_not_empty_the_membership() {
     const SERVER_COUNT: usize = 6;
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), SERVER_COUNT).await;
-    network.silent_ids.lock().insert("0".to_owned());
+    network.unresponsive_ids.lock().insert("0".to_owned());
     sleep(Duration::from_secs(16 * 60)).await;
     for _ in 0..30 {
         // Besides that server, two members can be waiting to register again.
@@ -235,9 +251,9 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
     let store = fixture.network.stores.lock()[&standby].clone();
     store
         .config_mut(|config| (config.wait_get_per_call, config.wait_put_per_call) = (DELAY, DELAY));
-    fixture.network.silent_ids.lock().insert(standby);
+    fixture.network.unresponsive_ids.lock().insert(standby);
     sleep(Duration::from_secs(4)).await;
-    fixture.network.silent_ids.lock().clear();
+    fixture.network.unresponsive_ids.lock().clear();
     store.config_mut(|config| *config = Default::default());
     sleep(SETTLING_TIME).await;
     execute_on_stream(
@@ -261,15 +277,15 @@ async fn standby_that_returns_from_a_partition_leaves_the_tenant_with_its_owner(
 }
 
 #[tokio::test(start_paused = true)]
-async fn drain_waits_for_peers_that_were_silent_until_just_now() {
+async fn drain_waits_for_peers_that_were_unresponsive_until_just_now() {
     let directory = tempfile::tempdir().unwrap();
     let (network, nodes) = start_cluster(directory.path(), 2).await;
-    network.silent_ids.lock().insert("1".to_owned());
+    network.unresponsive_ids.lock().insert("1".to_owned());
     let error = nodes[0].servers.drain_node("0").await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidRequest);
     let end_partition = async {
         sleep(Duration::from_millis(200)).await;
-        network.silent_ids.lock().clear();
+        network.unresponsive_ids.lock().clear();
     };
     tokio::join!(nodes[0].servers.drain_node("0"), end_partition)
         .0
@@ -288,7 +304,11 @@ async fn deposed_owner_that_is_still_partitioned_leaves_the_tenant_to_its_succes
     const SQL: &str = "INSERT INTO item VALUES (1)";
     let (fixture, [owner_id, standby_id]) = start_group().await;
     let (owner, successor) = (fixture.get_node(&owner_id), fixture.get_node(&standby_id));
-    fixture.network.silent_ids.lock().insert(owner_id.clone());
+    fixture
+        .network
+        .unresponsive_ids
+        .lock()
+        .insert(owner_id.clone());
     execute_sql(successor, &fixture.tenant, SQL).await.unwrap();
     let write = execute_sql(owner, &fixture.tenant, SQL);
     let result = timeout(Duration::from_secs(3), write).await;
@@ -304,7 +324,11 @@ async fn candidate_whose_seal_loses_to_a_group_change_tries_again_at_once() {
     let store = fixture.network.stores.lock()[&standby_id].clone();
     let set_put_delay = |delay| store.config_mut(|config| config.wait_put_per_call = delay);
     set_put_delay(Duration::from_secs(2));
-    fixture.network.silent_ids.lock().insert(owner_id.clone());
+    fixture
+        .network
+        .unresponsive_ids
+        .lock()
+        .insert(owner_id.clone());
     let started_at = Instant::now();
     let change_group = async {
         sleep(Duration::from_secs(1)).await;
@@ -371,7 +395,11 @@ async fn reads_of_an_owner_that_stays_slow_are_not_copied_to_its_standby() {
         .count();
     assert!(copy_count <= READ_COUNT / 20, "{copy_count} copies");
 
-    fixture.network.silent_ids.lock().insert(ids[0].clone());
+    fixture
+        .network
+        .unresponsive_ids
+        .lock()
+        .insert(ids[0].clone());
     let started_at = Instant::now();
     execute_sql(router, &fixture.tenant, SQL).await.unwrap();
     assert!(started_at.elapsed() < Duration::from_millis(120));
@@ -429,7 +457,7 @@ async fn read_that_leaves_state_counts_toward_the_limit_on_streams() {
     }
 }
 
-/// Commits a write whose response is too large for a receipt, and which the owner's replies take
+/// Commits a write whose response is too large for an idempotency record, and which the owner's replies take
 /// `reply_delay` to deliver. Meanwhile `change` starts a new epoch. Returns the write's result.
 async fn write_during_change(
     reply_delay: Duration,
@@ -495,7 +523,7 @@ async fn large_response_of_a_slow_owner_survives_a_handover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn wait_for_the_large_response_of_a_silent_owner_is_bounded() {
+async fn wait_for_the_large_response_of_an_unresponsive_owner_is_bounded() {
     let result = write_during_change(Duration::from_secs(60), drain_owner).await;
     assert_eq!(result, Err(ErrorKind::OutcomeUnknown));
 }

@@ -38,9 +38,9 @@ impl Fixture {
     }
 
     fn get_live_node(&self) -> &Arc<Node> {
-        let silent_ids = self.network.silent_ids.lock();
+        let unresponsive_ids = self.network.unresponsive_ids.lock();
         let mut indexes = 0..self.nodes.len();
-        let index = indexes.find(|index| !silent_ids.contains(&index.to_string()));
+        let index = indexes.find(|index| !unresponsive_ids.contains(&index.to_string()));
         &self.nodes[index.unwrap()]
     }
 
@@ -56,7 +56,7 @@ impl Fixture {
             config.wait_get_per_call = Duration::from_secs(3600);
             config.wait_put_per_call = Duration::from_secs(3600);
         });
-        self.network.silent_ids.lock().insert(id);
+        self.network.unresponsive_ids.lock().insert(id);
     }
 
     /// Leaves only the manifest, the boot pack and the log, so that every read of a page fails.

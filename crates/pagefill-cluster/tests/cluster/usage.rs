@@ -1,4 +1,4 @@
-//! What usage reports count, and what they and quotas do when a server falls silent. Time is virtual.
+//! What usage reports count, and what they and quotas do when a server becomes unresponsive. Time is virtual.
 
 use std::time::Duration;
 
@@ -39,9 +39,9 @@ async fn counts_older_than_a_minute_outlive_their_server() {
     let status = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
     let owner = status.owner.unwrap();
     let survivor = &nodes[(owner.parse::<usize>().unwrap() + 1) % 3];
-    network.silent_ids.lock().insert(owner.clone());
+    network.unresponsive_ids.lock().insert(owner.clone());
 
-    // The silent owner could still commit, so the quota is reported as enforced only after a takeover.
+    // The unresponsive owner could still commit, so the quota is reported as enforced only after a takeover.
     survivor
         .tenants
         .set_size_quota(&tenant, Some(1))

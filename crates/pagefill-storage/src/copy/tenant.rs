@@ -34,7 +34,7 @@ fn build_manifest(source: &Manifest, end: &LogState) -> Result<Manifest, Storage
     if source.lifecycle == TenantLifecycle::Active {
         state.apply(&LogRecord::Seal(Seal::new(Successor::Released)))?;
     }
-    (state.position, state.unsettled) = (compute_floor(source, end.position), Vec::new());
+    (state.position, state.unfenced_groups) = (compute_floor(source, end.position), Vec::new());
     Ok(Manifest {
         writer_epoch: state.position.epoch,
         lifecycle: match source.lifecycle {

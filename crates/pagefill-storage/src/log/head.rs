@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagefill_format::{LogState, Manifest, Position, RequestId, Txid};
 
-use super::{lost_records::Proofs, recent_receipts::RecentReceipts};
+use super::{lost_records::Proofs, recent_requests::RecentRequests};
 use crate::{COLLECTION_GRACE, LayerStack, LeaseStart};
 
 /// The newest known durable state.
@@ -21,14 +21,14 @@ pub struct LogHead {
     pub(super) end_found_at: Option<LeaseStart>,
     /// Whether the last `Log::catch_up` returned before it had found the end of the log.
     pub(super) has_stopped_early: bool,
-    pub(super) recent_receipts: RecentReceipts,
+    pub(super) recent_requests: RecentRequests,
 }
 
-pub enum ReceiptLookup {
+pub enum IdempotencyLookup {
     /// Holds the response if it is still known.
     Applied(Option<Bytes>),
     NotApplied,
-    /// Receipts no longer reach back to the first attempt.
+    /// Idempotency records no longer reach back to the first attempt.
     Unknown,
 }
 
@@ -43,29 +43,36 @@ impl LogHead {
             proofs: Proofs::default(),
             end_found_at: None,
             has_stopped_early: false,
-            recent_receipts: RecentReceipts::default(),
+            recent_requests: RecentRequests::default(),
         }
     }
 
     /// Finds out whether a request that was first sent after `min_txid` is in the log.
-    pub fn find_receipt(&self, request_id: RequestId, min_txid: Txid) -> ReceiptLookup {
-        let (state, recent) = (&self.state, &self.recent_receipts);
-        if state.receipts.iter().any(|(id, _)| *id == request_id)
-            || recent.has_receipt(request_id, min_txid)
+    pub fn find_idempotency_record(
+        &self,
+        request_id: RequestId,
+        min_txid: Txid,
+    ) -> IdempotencyLookup {
+        let (state, recent) = (&self.state, &self.recent_requests);
+        if state
+            .idempotency_records
+            .iter()
+            .any(|(id, _)| *id == request_id)
+            || recent.has_idempotency_record(request_id, min_txid)
         {
-            ReceiptLookup::Applied(recent.find_response(request_id))
-        } else if state.receipt_floor_txid <= min_txid
+            IdempotencyLookup::Applied(recent.find_response(request_id))
+        } else if state.idempotency_floor_txid <= min_txid
             || recent.is_complete(min_txid, state.position)
         {
-            ReceiptLookup::NotApplied
+            IdempotencyLookup::NotApplied
         } else {
-            ReceiptLookup::Unknown
+            IdempotencyLookup::Unknown
         }
     }
 
-    /// Frees the receipts and responses that no retry needs any more. Applying a record does so too.
-    pub fn remove_expired_receipts(&mut self) {
-        self.recent_receipts.remove_expired_receipts();
+    /// Frees the idempotency records and responses that no retry needs any more. Applying a record does so too.
+    pub fn remove_expired_idempotency_records(&mut self) {
+        self.recent_requests.remove_expired_idempotency_records();
     }
 
     /// Returns the number of records after the manifest's floor.

@@ -4,7 +4,7 @@ use std::{collections::HashMap, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use pagefill_format::{
-    Commit, LogRecord, Manifest, Position, Receipt, RequestId, Txid, envelope::Envelope,
+    Commit, IdempotencyRecord, LogRecord, Manifest, Position, RequestId, Txid, envelope::Envelope,
 };
 use pagefill_storage::{
     BucketCopy, CompactionGoal, Log, RestoreTarget::Latest, StorageError, TenantBucket, end_copy,
@@ -293,13 +293,13 @@ async fn purge_is_finished_after_a_round_that_stopped_before_its_deletions() {
 async fn records_in_flight_are_bounded_in_bytes() {
     let source = Store::new_in_memory();
     let owner = Owner::import(&source, "app", Pages::generate(512, 10), DAY).await;
-    let receipt = Receipt {
+    let idempotency_record = IdempotencyRecord {
         request_id: RequestId::generate(),
         response: Some(vec![0; 4 << 20].into()),
     };
     for _ in 0..48 {
         let record = LogRecord::Commit(Commit {
-            receipts: vec![receipt.clone()],
+            idempotency_records: vec![idempotency_record.clone()],
             ..Commit::default()
         });
         assert!(

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pagefill_format::{
-    Durability, LogRecord, Receipt, RequestId, Seal, Successor, Txid, compute_checksum,
+    Durability, IdempotencyRecord, LogRecord, RequestId, Seal, Successor, Txid, compute_checksum,
 };
 use pagefill_storage::{
     CompactionGoal, RestoreTarget, StorageError, TenantBucket, collect_closed_tenant,
@@ -105,7 +105,7 @@ async fn every_fixture_opens() {
     }
 }
 
-/// Commits the pages that `sql` changes, with a receipt.
+/// Commits the pages that `sql` changes, with an idempotency record.
 async fn commit_sql(owner: &mut Owner, sql: &str) {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(file.path(), owner.get_pages().0.concat()).unwrap();
@@ -117,7 +117,7 @@ async fn commit_sql(owner: &mut Owner, sql: &str) {
     let (position, LogRecord::Commit(mut commit)) = owner.prepare_record(&write, 1).await else {
         unreachable!()
     };
-    commit.receipts.push(Receipt {
+    commit.idempotency_records.push(IdempotencyRecord {
         request_id: RequestId::generate(),
         response: Some("{}".into()),
     });

@@ -26,7 +26,7 @@ use crate::{
 /// A running server lists and deletes a notice within this, even if each request takes it 2 s.
 const RUNNING_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A server that is stuck in its start answers pings, and holds every request.
-const DONATION_TIMEOUT: Duration = Duration::from_secs(10);
+const RECOVERED_LOG_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn list_members(route: &Route) -> impl Iterator<Item = &NodeIdentity> {
@@ -85,7 +85,7 @@ impl Takeovers {
         self.router.request_owner(tenant, None, false).await
     }
 
-    /// Takes over. The head's epoch ends with the longest log that is left, once every silent
+    /// Takes over. The head's epoch ends with the longest log that is left, once every unresponsive
     /// member is shown to be stopped.
     async fn acquire_with_loss(
         self: &Arc<Self>,
@@ -119,19 +119,23 @@ impl Takeovers {
         route: &Route,
     ) -> Result<Vec<MemberId>, RequestError> {
         let listing = (self.registry.read_records().await).map_err(StorageError::from)?;
-        let find_silent = async |member| {
-            let answer = self
-                .replication
-                .request_donation(tenant, route.position.epoch, member);
-            let answer = timeout(DONATION_TIMEOUT, answer).await.ok().flatten();
+        let find_unresponsive = async |member| {
+            let answer =
+                self.replication
+                    .request_recovered_log(tenant, route.position.epoch, member);
+            let answer = timeout(RECOVERED_LOG_TIMEOUT, answer).await.ok().flatten();
             answer.is_none().then_some(member)
         };
-        let silent_members = join_all(list_members(route).map(find_silent)).await;
-        let silent_members = Vec::from_iter(silent_members.into_iter().flatten());
+        let unresponsive_members = join_all(list_members(route).map(find_unresponsive)).await;
+        let unresponsive_members = Vec::from_iter(unresponsive_members.into_iter().flatten());
         let processes: BTreeSet<_> = (listing.iter())
             .map(|(_, record)| &record.identity)
-            .filter(|process| silent_members.iter().any(|member| member.id == process.id))
-            .chain(silent_members.iter().copied())
+            .filter(|process| {
+                unresponsive_members
+                    .iter()
+                    .any(|member| member.id == process.id)
+            })
+            .chain(unresponsive_members.iter().copied())
             .collect();
         let processes = Vec::from_iter(processes);
         let mut running_ids = (self
@@ -157,6 +161,9 @@ impl Takeovers {
             )));
         }
         let get_member_id = |member: &NodeIdentity| MemberId(member.incarnation);
-        Ok(silent_members.into_iter().map(get_member_id).collect())
+        Ok(unresponsive_members
+            .into_iter()
+            .map(get_member_id)
+            .collect())
     }
 }

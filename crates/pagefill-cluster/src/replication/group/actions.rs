@@ -35,7 +35,7 @@ impl Replication {
             request.get_epoch(),
             matches!(request, GroupRequest::Fence { .. }),
         );
-        if self.peers.get_silence(&member) < FAILURE_TIMEOUT {
+        if self.peers.get_unresponsive_duration(&member) < FAILURE_TIMEOUT {
             let request =
                 TenantRequest::Group(MemberId(self.process.identity.incarnation), request);
             if let Ok(Reply::Group(reply)) = self
@@ -48,20 +48,20 @@ impl Replication {
         }
         self.peers.start_ping(&member, FAILURE_TIMEOUT / 4);
         match is_fence {
-            true => self.request_donation(&tenant, epoch, &member).await,
+            true => self.request_recovered_log(&tenant, epoch, &member).await,
             false => None,
         }
     }
 
     /// Asks the later processes of the server of `member` for the entries that it logged in `epoch`.
     /// Returns `None` if none answers. The record of a dead process may be listed beside the running one's.
-    pub async fn request_donation(
+    pub async fn request_recovered_log(
         &self,
         tenant: &TenantName,
         epoch: Epoch,
         member: &NodeIdentity,
     ) -> Option<GroupReply> {
-        let request = TenantRequest::Donate {
+        let request = TenantRequest::ReadRecoveredLog {
             epoch,
             member: MemberId(member.incarnation),
         }
@@ -74,7 +74,7 @@ impl Replication {
         let mut answer = None;
         while let Some(reply) = calls.next().await {
             match reply {
-                Ok(Reply::Donation(tail)) => return Some(GroupReply::Donated(tail)),
+                Ok(Reply::RecoveredLog(tail)) => return Some(GroupReply::RecoveredLog(tail)),
                 Ok(Reply::Refused) => answer = Some(GroupReply::LogMissing),
                 _ => {}
             }
@@ -179,9 +179,10 @@ impl GroupDriver {
             if status.is_refused {
                 owner.group_check_due.notify_one();
             }
-            let is_settled = status.is_settled;
-            (owner.is_settled)
-                .send_if_modified(|value| std::mem::replace(value, is_settled) != is_settled);
+            let is_predecessor_fenced = status.is_predecessor_fenced;
+            (owner.is_predecessor_fenced).send_if_modified(|value| {
+                std::mem::replace(value, is_predecessor_fenced) != is_predecessor_fenced
+            });
         }
         if let Some(replica) = replica.filter(|_| is_damaged) {
             tracing::error!(tenant = %self.tenant, "an announced commit cannot be applied; closing the tenant");

@@ -112,7 +112,7 @@ impl Cluster {
     /// Cuts the server off from its peers.
     pub fn isolate_server(&self, index: usize) {
         let address = self.processes[index].address.clone();
-        self.network.silent_ids.lock().insert(address);
+        self.network.unresponsive_ids.lock().insert(address);
     }
 
     pub fn crash_servers(&self, indexes: &[usize]) {

@@ -34,7 +34,7 @@ pub struct Network {
     /// The destination and contents of every message.
     pub messages: Mutex<Vec<(String, Bytes)>>,
     /// Calls to and from these servers never end.
-    pub silent_ids: Mutex<BTreeSet<String>>,
+    pub unresponsive_ids: Mutex<BTreeSet<String>>,
     /// Calls from these servers never end.
     pub ids_without_egress: Mutex<BTreeSet<String>>,
     /// Calls to these servers arrive 20 to 70 ms late.
@@ -78,9 +78,9 @@ impl Transport for NodeTransport {
         let node = network.nodes.lock().get(address).and_then(Weak::upgrade);
         let node = node.ok_or(CallError::NotSent)?;
         (network.messages.lock()).push((address.to_owned(), message.clone()));
-        let is_silent = |id| network.silent_ids.lock().contains(id);
+        let is_unresponsive = |id| network.unresponsive_ids.lock().contains(id);
         let lacks_egress = network.ids_without_egress.lock().contains(&self.id);
-        if is_silent(address) || is_silent(&self.id) || lacks_egress {
+        if is_unresponsive(address) || is_unresponsive(&self.id) || lacks_egress {
             return std::future::pending().await;
         }
         if (network.cut_links.lock()).contains(&[address.to_owned(), self.id.clone()].into()) {

@@ -1,4 +1,4 @@
-//! The receipts of the last seconds, for retries. A busy tenant's `LogState` holds only a fraction
+//! The idempotency records of the last seconds, for retries. A busy tenant's `LogState` holds only a fraction
 //! of a second of them, and no response.
 
 use std::{collections::VecDeque, time::Duration};
@@ -9,23 +9,23 @@ use tokio::time::Instant;
 
 /// Longer than a failover takes.
 const RETENTION: Duration = Duration::from_secs(10);
-const MAX_RECEIPT_COUNT: usize = 1 << 18;
+const MAX_IDEMPOTENCY_RECORD_COUNT: usize = 1 << 18;
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
 /// This much of the newest responses outlasts `RETENTION`.
 const MIN_RESPONSE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
-pub(super) struct RecentReceipts {
+pub(super) struct RecentRequests {
     /// Each has the last txid of its record, and the time at which that was applied.
-    receipts: VecDeque<(RequestId, Txid, Instant)>,
-    /// `receipts` has every commit after `floor_txid` and before `end`.
+    idempotency_records: VecDeque<(RequestId, Txid, Instant)>,
+    /// `idempotency_records` has every commit after `floor_txid` and before `end`.
     floor_txid: Txid,
     end: Option<Position>,
     responses: VecDeque<(RequestId, Bytes, Instant)>,
     response_bytes: usize,
 }
 
-impl RecentReceipts {
+impl RecentRequests {
     /// Adds `record`, which has moved the log from the position and txid `start` to `end`.
     pub fn add_record(
         &mut self,
@@ -38,24 +38,28 @@ impl RecentReceipts {
             self.floor_txid = start.1;
         }
         let now = Instant::now();
-        for receipt in (record.get_commits().iter()).flat_map(|commit| &commit.receipts) {
-            self.receipts.push_back((receipt.request_id, end.1, now));
-            if let Some(response) = receipt.response.clone() {
+        for idempotency_record in
+            (record.get_commits().iter()).flat_map(|commit| &commit.idempotency_records)
+        {
+            self.idempotency_records
+                .push_back((idempotency_record.request_id, end.1, now));
+            if let Some(response) = idempotency_record.response.clone() {
                 self.response_bytes += response.len();
                 self.responses
-                    .push_back((receipt.request_id, response, now));
+                    .push_back((idempotency_record.request_id, response, now));
             }
         }
-        self.remove_expired_receipts();
+        self.remove_expired_idempotency_records();
     }
 
-    pub fn remove_expired_receipts(&mut self) {
+    pub fn remove_expired_idempotency_records(&mut self) {
         let now = Instant::now();
-        while let Some(&(_, txid, applied_at)) = self.receipts.front()
-            && (self.receipts.len() > MAX_RECEIPT_COUNT || applied_at + RETENTION < now)
+        while let Some(&(_, txid, applied_at)) = self.idempotency_records.front()
+            && (self.idempotency_records.len() > MAX_IDEMPOTENCY_RECORD_COUNT
+                || applied_at + RETENTION < now)
         {
             self.floor_txid = self.floor_txid.max(txid);
-            self.receipts.pop_front();
+            self.idempotency_records.pop_front();
         }
         while let Some((_, response, applied_at)) = self.responses.front()
             && self.response_bytes > MIN_RESPONSE_BYTES
@@ -64,13 +68,14 @@ impl RecentReceipts {
             self.response_bytes -= response.len();
             self.responses.pop_front();
         }
-        self.receipts.shrink_to(4 * self.receipts.len());
+        self.idempotency_records
+            .shrink_to(4 * self.idempotency_records.len());
         self.responses.shrink_to(4 * self.responses.len());
     }
 
-    /// Returns whether a commit after `min_txid` is known to have the receipt of `request_id`.
-    pub fn has_receipt(&self, request_id: RequestId, min_txid: Txid) -> bool {
-        let newest_first = self.receipts.iter().rev();
+    /// Returns whether a commit after `min_txid` is known to have the idempotency record of `request_id`.
+    pub fn has_idempotency_record(&self, request_id: RequestId, min_txid: Txid) -> bool {
+        let newest_first = self.idempotency_records.iter().rev();
         (newest_first.take_while(|(_, txid, _)| *txid > min_txid)).any(|(id, ..)| *id == request_id)
     }
 
