@@ -380,7 +380,7 @@ impl Drop for Connection {
             // The garbage collector is running on the background thread, which must not block.
             std::thread::spawn(|| runtime.block_on(core.close()));
         } else {
-            runtime.block_on(core.close());
+            Python::attach(|py| py.detach(|| runtime.block_on(core.close())));
         }
     }
 }

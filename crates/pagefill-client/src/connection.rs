@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use pagefill_hrana::lexer::split_tokens;
 use pagefill_hrana::{SqlSource, Stmt, StreamRequest};
 
 use crate::codec::{RequestResult, StepResult};
@@ -143,7 +142,6 @@ impl Connection {
         parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
         returns_rows: bool,
     ) -> Result<QueryResult> {
-        self.check_counters([sql])?;
         if Effects::predict(None, [sql]).has_transaction_control {
             return Err(Error::misuse(
                 "execute_many cannot run BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE",
@@ -188,7 +186,6 @@ impl Connection {
 
     /// Sends `sql` unchanged, and runs its statements until one fails. Discards their rows.
     pub async fn execute_script(&mut self, sql: &str) -> Result<()> {
-        self.check_counters([sql])?;
         self.send_queued_begin().await?;
         let effects = Effects::predict(self.stream.get_facts(), [sql]);
         let request = StreamRequest::Sequence(sql.into());
@@ -303,21 +300,6 @@ impl Connection {
         Ok(())
     }
 
-    fn check_counters<'a>(&self, texts: impl IntoIterator<Item = &'a str>) -> Result<()> {
-        let calls_counter = |sql| {
-            (split_tokens(sql).zip(split_tokens(sql).skip(1))).any(|(name, next_token)| {
-                let mut counters = ["last_insert_rowid", "changes", "total_changes"].iter();
-                next_token == "(" && counters.any(|counter| name.eq_ignore_ascii_case(counter))
-            })
-        };
-        if self.stream.has_lost_counters && texts.into_iter().any(calls_counter) {
-            let message = "the server has lost the connection's last_insert_rowid(), changes() and \
-                           total_changes(); open a new connection";
-            return Err(Error::new("STATE_LOST", message));
-        }
-        Ok(())
-    }
-
     /// Runs `statements` in a pipeline. If their rows exceed its limit and nothing was applied,
     /// runs them again in a cursor.
     async fn run_queries(
@@ -325,7 +307,6 @@ impl Connection {
         statements: Vec<Stmt>,
         own_transaction: Option<TransactionMode>,
     ) -> Result<Vec<QueryResult>> {
-        self.check_counters(list_texts(&statements))?;
         let was_in_transaction = self.is_in_transaction();
         let mut options = BatchOptions {
             own_transaction,

@@ -2,7 +2,7 @@
 //! response is lost. Each `may_` field errs toward true.
 
 use pagefill_hrana::lexer::{
-    StatementKind, classify_statement, creates_temporary_object, is_full_rollback,
+    StatementKind, classify_statement, creates_temporary_object, is_any_keyword, is_full_rollback,
     split_statements, split_tokens,
 };
 use pagefill_hrana::pragma::PragmaKind;
@@ -28,6 +28,8 @@ pub(crate) struct Effects {
     /// Holds for a transaction that is open after any prefix of the statements.
     pub facts: TransactionFacts,
     pub creates_temporary_object: bool,
+    /// Whether a statement calls `last_insert_rowid()`, `changes()` or `total_changes()`.
+    pub calls_counter: bool,
     /// The lowercase names of the pragmas that the statements set on the connection.
     pub setting_names: Vec<String>,
 }
@@ -48,6 +50,7 @@ impl Effects {
         for statement in texts.into_iter().flat_map(split_statements) {
             let kind = classify_statement(statement);
             effects.has_transaction_control |= kind.is_transaction_control();
+            effects.calls_counter |= calls_counter(statement);
             match kind {
                 _ if kind.is_begin() || kind == StatementKind::Savepoint => {
                     effects.facts.may_lack_begin |= may_be_autocommit && !kind.is_begin();
@@ -74,6 +77,14 @@ impl Effects {
         }
         effects
     }
+}
+
+fn calls_counter(statement: &str) -> bool {
+    let mut previous_token = "";
+    split_tokens(statement).any(|token| {
+        let name = std::mem::replace(&mut previous_token, token);
+        token == "(" && is_any_keyword(name, &["last_insert_rowid", "changes", "total_changes"])
+    })
 }
 
 /// A statement that the driver can complete without a server.

@@ -84,7 +84,7 @@ pub(crate) struct Stream {
     background_rollback: Option<JoinHandle<Option<String>>>,
     may_have_written: bool,
     /// Whether a stream that had written has expired on a server that cannot pass its counters on.
-    pub has_lost_counters: bool,
+    has_lost_counters: bool,
 }
 
 impl Stream {
@@ -165,6 +165,7 @@ impl Stream {
         if let Some(error) = self.get_abort_error() {
             return Err(error.clone());
         }
+        self.check_counters(effects)?;
         let mut next_state = self.state.predict(effects);
         let (request, has_probe) = match payload {
             Payload::Pipeline(mut requests) => {
@@ -190,7 +191,6 @@ impl Stream {
             let cause = Error::new("CANCELLED", "a request was cancelled");
             self.transaction = Transaction::abort(None, &report_failure(cause, true));
         }
-        self.may_have_written |= effects.may_write;
         let deadline = Instant::now() + self.router.config.timeout;
         let result = match &transaction_baton {
             Some(baton) => {
@@ -199,7 +199,7 @@ impl Stream {
                     .await
             }
             None => {
-                self.send_outside_transaction(&request, !effects.may_commit, deadline)
+                self.send_outside_transaction(&request, effects, deadline)
                     .await
             }
         };
@@ -213,6 +213,7 @@ impl Stream {
         if has_probe && let Some(Ok(result)) = reply.results.pop() {
             next_state.apply_probe(&result);
         }
+        self.may_have_written |= effects.may_write;
         (self.state, self.needs_restoration, self.abandoned_baton) = (next_state, false, None);
         self.transaction = match reply.baton {
             Some(baton) if !reply.is_autocommit => Transaction::Open {
@@ -253,7 +254,7 @@ impl Stream {
     async fn send_outside_transaction(
         &mut self,
         request: &Request,
-        is_repeatable: bool,
+        effects: &Effects,
         deadline: Instant,
     ) -> Result<Reply, Failure> {
         self.release_abandoned_transaction().await;
@@ -261,7 +262,8 @@ impl Stream {
         loop {
             let attempt = async {
                 self.restore_state(deadline).await?;
-                let baton = self.baton.as_deref();
+                self.check_counters(effects).map_err(Failure::not_run)?;
+                let (baton, is_repeatable) = (self.baton.as_deref(), !effects.may_commit);
                 (self
                     .router
                     .send_request(request, baton, is_repeatable, deadline))
@@ -278,6 +280,15 @@ impl Stream {
                 return Err(failure);
             }
         }
+    }
+
+    fn check_counters(&self, effects: &Effects) -> Result<()> {
+        if self.has_lost_counters && effects.calls_counter {
+            let message = "the server has lost the connection's last_insert_rowid(), changes() and \
+                           total_changes(); open a new connection";
+            return Err(Error::new("STATE_LOST", message));
+        }
+        Ok(())
     }
 
     async fn restore_state(&mut self, deadline: Instant) -> Result<(), Failure> {

@@ -40,8 +40,8 @@ from ._rows import Row
 __version__ = VERSION
 apilevel = "2.0"
 paramstyle = "qmark"
-# Threads may share the module and connections.
-threadsafety = 2
+# With `check_same_thread=False`, threads may share connections and cursors.
+threadsafety = 3
 # The SQLite of the server with the same version as this package.
 sqlite_version_info = (3, 55, 0)
 sqlite_version = ".".join(map(str, sqlite_version_info))

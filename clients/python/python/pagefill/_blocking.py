@@ -67,7 +67,7 @@ class Connection(BaseConnection):
     def cursor(self, factory: Callable[[Any], Cursor] = Cursor) -> Cursor:
         self._get_native()
         cursor = factory(self)
-        if not isinstance(cursor, Cursor):
+        if not issubclass(type(cursor), Cursor):
             raise TypeError(f"factory must return a cursor, not {type(cursor).__name__}")
         if self.row_factory is not None:
             cursor.row_factory = self.row_factory

@@ -5,6 +5,7 @@ mod backup;
 mod credentials;
 mod dev;
 mod disaster_recovery;
+mod driver;
 mod fixture;
 mod http_drain;
 mod import;
