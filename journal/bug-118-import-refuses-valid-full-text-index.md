@@ -10,3 +10,6 @@
 - **Tests:** `import::full_text_index_that_differs_without_damage_is_imported`, and three more kinds of damage in
   `import::corrupt_database_is_refused_and_leaked_pages_are_not`.
 - **Cost:** in those two kinds of table, an index that is stale but readable gets only the warning.
+
+Since the fix of [bug 254](bug-254-import-keeps-stale-external-fts5.md), such an index needs `--rebuild-fts` or `--accept-unverified-fts`, because a deletion
+from it could fail in the tenant. The case and the test above were replaced by those of that bug.

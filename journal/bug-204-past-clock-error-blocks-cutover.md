@@ -1,4 +1,11 @@
-# Bug 204: a past clock error made `import --follow` ignore valid cutovers (narrowed)
+# Bug 204: a past clock error made `import --follow` ignore valid cutovers
+
+- **Fix:** the follower reads no clock any more; see the token of [bug 22](bug-22-follow-activates-undone-cutover.md).
+- **Case:** `tests/cases/migration/past_clock_error_blocks_cutover.py`, also with `--last`. Both were expected failures.
+
+# Earlier fixes, up to `0fdca77`
+
+Their code has been deleted, and with it most of the tests and cases that this part names.
 
 - **Found by:** a model-run check of recent fixes. No release has it.
 - **Case:** `tests/cases/migration/past_clock_error_blocks_cutover.py --short`. Without the flag it is an expected failure.
@@ -17,7 +24,7 @@
 - **Tests:** `migration::cutover_after_following_counts_despite_a_past_clock_error`,
   `migration::late_newest_file_neither_revives_a_cutover_nor_blocks_the_next`.
 - **Cost:** a source that is steadily ahead gets the delay too, up to the upload delay of its last file.
-- **Open:** the delay is as long as the past error, at each start. If the last file has the error too, the source looks
+- **Left open:** the delay is as long as the past error, at each start. If the last file has the error too, the source looks
   steadily ahead: there is no delay, and cutovers are ignored for that long (`--last`, an expected failure).
 
 ## An unreadable old file

@@ -1,5 +1,22 @@
 # Bug 253: an import changes the default of an added column
 
+- **Cause:** rows that precede `ADD COLUMN` evaluate its default at each read, and versions of SQLite parse and print numbers
+  differently there. The import reproduced the arithmetic of three older versions, and each check of that found another form.
+- **Fix:** an allowlist: NULL, a blob, an integer of up to 15 digits in its shortest form, and a string that no affinity converts.
+  For any other default, a row that does not store the column is refused, with the `UPDATE` that stores it.
+- **Two additions** keep usual schemas importable: a quoted integer such as `'0'`, and `TRUE` or `FALSE` outside a `TEXT` column.
+- **Case:** `tests/cases/migration/import_changes_added_column_default.py` compares 45 defaults in 5 types with Debian's 3.40.1
+  (which cannot parse one of them) and conda-forge's 3.46.1 and 3.50.4. All values are exact, 25 defaults after the `UPDATE`. `0fdca77` changes
+  `CAST('0.002877.' AS REAL)`. Test: `import::added_column_is_refused_unless_its_default_is_in_the_allowlist`.
+- **Cost:** `DEFAULT 9.99` and `DEFAULT 0.0` need the `UPDATE` too. A table with such a default is scanned once in a cutover's pause:
+  a record that stores the last such column stores all earlier ones. `CURRENT_TIMESTAMP` needs no scan, as no row can precede it.
+- **Wrong guess:** that the `UPDATE` leaves every value as the source read it. It applies the column's affinity, so 3.40.1's integer 1
+  of `TEXT DEFAULT TRUE` becomes `'1'`, in the source and in the tenant alike.
+
+# Earlier fixes, up to `0fdca77`
+
+Their code has been deleted, and with it most of the tests and cases that this part names.
+
 - **Found by:** a model-run check of migration.
 - **Case:** `tests/cases/migration/import_changes_added_column_default.py`.
 - **Symptom:** rows that precede `ADD COLUMN fee VARCHAR(20) DEFAULT 0.00` read `'0.00'` in SQLite 3.40.1, and `'0.0'` in
@@ -40,6 +57,6 @@
   all of it is a number. The import also ended `0.116_57` at its separator, and so accepted a literal that 3.46.1 misrounds
   (`real_default_with_separator.py`). It now removes the separators of an unquoted literal. The first test above has these forms.
 
-## A cast of text with a trailing `.` (open)
+## A cast of text with a trailing `.`
 
 A model-run check of `f0ac245` imported `REAL DEFAULT (CAST('0.002877.' AS REAL))`, whose value changed from 0.0028770000000000002 to 0.002877. By reading, `may_round_twice` includes a trailing `.` or `-` in the literal, and takes the parse error for safe. No fix was tried, and it has no expected failure.

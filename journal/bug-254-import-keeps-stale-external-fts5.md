@@ -1,5 +1,41 @@
 # Bug 254: an import keeps a stale FTS5 index of external content
 
+- **Cause:** versions of SQLite produce different terms for a REAL, an expression or NUL. The import reconstructed the older terms
+  row by row, in 968 lines, and five forms still gave wrong answers.
+- **Fix:** the servers' SQLite compares each index with its content. A mismatch is refused, or rebuilt with `--rebuild-fts`, which is a
+  flag because it would complete an index that omits rows on purpose. An index without content cannot be compared, and needs
+  `--accept-unverified-fts`. FTS3, FTS4 and FTS5 with its own content follow the same rule; their mismatch used to be only a warning
+  (bug 118), although a deletion then failed with `SQLITE_CORRUPT`.
+- **Case:** `tests/cases/migration/import_keeps_stale_full_text_index.py` has 8 kinds of index with 7 contents. Of the 49 with content, 29 written by
+  SQLite 3.40.1 need the rebuild, 21 by 3.46.1 and 19 by 3.50.4, and all are then intact. `0fdca77` fails it.
+- **Tests:** `import::full_text_index_is_imported_without_a_flag_only_if_it_matches_its_content`, and in `migration`,
+  `each_import_method_refuses_a_stale_full_text_index_or_rebuilds_it_on_request` and `change_during_an_import_is_refused_before_the_fence_or_else_behind_it`.
+
+**Comparing without a write.** `PRAGMA integrity_check` does not compare FTS5 with external content; only
+`INSERT ... ('integrity-check', 1)` does. That would hold the write lock of a source in use, and fails on a read-only one.
+The check copies the index's shadow tables into the `temp` schema, beside a temporary view of the content, and inserts there.
+
+**Refusing early.** The checks that a later change can fail run again just before the fence, in `import --cutover` and in `cutover`,
+so that a refusal leaves the source writable (`late_rounded_row_is_refused_behind_fence.py`). Repeating them periodically in the follower was
+rejected: a cutover would wait for a running check, and `cutover` would not learn of a failure. A change between that check and the fence is
+still refused behind it. Rebuilding it without the flag could make deliberately omitted rows searchable.
+
+**The pause.** Comparing every index behind the fence would cost what the second row below does. So an index that passed the first check is only
+scanned for a REAL if its content is stored and its tokenizer is not `trigram`. This is an allowlist, and it never decides the first check.
+
+| Pause at 10, 94 and 462 MB, load 55 to 95 on 32 cores | `0fdca77`, worst of 3 | Now, worst of 3, or of 2 at 462 MB |
+|---|---|---|
+| Stored text | 0.6, 1.4 s | 0.5, 1.3, 2.7 s |
+| A view | 0.5, 1.3 s | 0.6, 2.2, 7.5 s |
+| Stale late rows | 0.6, 2.1 s | 1.1, 7.6, 44 s |
+
+The command is in docs/migration.md; `0fdca77` was not run at 462 MB. The last row is the price of a total remedy. A rebuild cannot precede the fence, because the
+source's later pages could not be applied to a rebuilt copy.
+
+# Earlier fixes, up to `0fdca77`
+
+Their code has been deleted, and with it most of the tests and cases that this part names.
+
 - **Found by:** a model-run check of migration.
 - **Case:** `tests/cases/migration/import_keeps_stale_external_fts5.py`.
 - **Symptom:** with the trigram tokenizer and text that contains NUL, an `UPDATE` of that row fails with `SQLITE_CORRUPT`.
@@ -83,7 +119,7 @@ That check also found that one formatted value without terms, such as `'-'`, sto
 again. A column without terms is now verified only by its number of terms.
 Test: `repeated_check_with_a_value_without_terms_reads_no_entries_of_other_rows`.
 
-## Still open
+## Left open
 
 The first three are expected failures of `import_keeps_stale_external_fts5.py`.
 

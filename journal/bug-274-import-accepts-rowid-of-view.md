@@ -1,5 +1,36 @@
 # Bug 274: `import` accepted views and triggers that use a view's rowid
 
+- **Cause:** SQLite before 3.36, and Debian's 3.40.1, give views and subqueries a rowid. The servers' SQLite resolves such a name to an outer
+  table's rowid, an alias or a string. The import imitated the old resolution by replacing views with tables, and missed subqueries and more.
+- **Fix:** SQLite is built with `SQLITE_ALLOW_ROWID_IN_VIEW`, and the binary turns that mode off at start. The import compiles a read of
+  each view and the writes that fire each trigger in both modes, and refuses the schema if the bytecode differs, or if only the old mode
+  compiles it. SQLite fixes the mode when it initializes, so a child process runs the old one. Only objects whose text has a rowid name are compared.
+- **Case:** `tests/cases/migration/import_rebinds_rowid_of_view.py`, with Debian's 3.40.1 and conda-forge's 3.46.1 and 3.50.4. Of 27 schemas, 19 are
+  refused, and the others keep their meaning. With `0fdca77`, several delete every row.
+- **Tests:** `import::schema_that_uses_the_rowid_of_a_view_is_refused` and `import::views_of_a_tenant_have_no_rowid`.
+- **Cost:** a schema written for a newer SQLite is refused if it is ambiguous in this way, since a file does not say which build uses it. A table's
+  triggers are also refused if one has a rowid name and they do not compile, as they cannot be compared then.
+
+**The first plan lost data.** It was to leave the mode on in the servers, where 13 of 16 old schemas then agreed with 3.40.1, against 1 of 16
+without it. That had tested only sources which have view rowids. SQLite 3.55.0, built both ways, shows what it does to existing tenants and to
+files of every other build:
+
+| Statement, with a view `v` | Mode off | Mode on |
+|---|---|---|
+| `DELETE FROM items WHERE NOT EXISTS (SELECT 1 FROM v WHERE item = rowid)` | Deletes 1 of 3 rows | Deletes all 3 |
+| `SELECT item AS oid FROM v WHERE oid = 1` | 1 row | No row |
+| `SELECT rowid, price FROM items JOIN v ON item = 1` | 3 rows | "ambiguous column name" |
+
+A rule on tokens was rejected too. It must either parse scopes, or refuse the usual FTS5 trigger that reads a view with a column named `rowid`.
+
+**The build option** is in `.cargo/config.toml`, which `cargo build`, `cargo test`, `cargo install --path` and the Dockerfile read.
+`cargo install --git` does not, and the environment overrides it, so the binary checks its options at start. A test that links SQLite without
+the binary's `main` has the mode on.
+
+# Earlier fixes, up to `0fdca77`
+
+Their code has been deleted, and with it most of the tests and cases that this part names.
+
 - **Found by:** a model-run check of the import.
 - **Case:** `tests/cases/migration/import_accepts_rowid_of_view.py`.
 - **Symptom:** the import succeeded. In the tenant, each read of the view and each write that fires the trigger failed with
@@ -34,7 +65,7 @@
 - **Fix:** the check creates the indexes, and retries failed virtual tables after the tables and views.
 - **Cost:** the false refusals above and below now apply to such views and triggers too.
 
-## Still open
+## Left open
 
 - The rowid of a subquery in `FROM` can change its meaning in the same two ways. Replacing a subquery with a table takes
   a SQL parser, and was not tried. The case with `--subquery` is the expected failure.
@@ -45,6 +76,6 @@
   `prices` is a view. `find_view_rowid_references` introduced this. By reading, SQLite tries the term against each `SELECT`, and
   the authorizer reports the discarded attempt. Use `ORDER BY 1`. No fix was tried. The case with `--union` is the expected failure.
 
-## A trigger that uses `sqlite_stat1` (open)
+## A trigger that uses `sqlite_stat1`
 
 A model-run check of `f0ac245` imported a trigger that uses `sqlite_stat1` before a view's `rowid`. It deleted no row in the source, and every row in the tenant. By reading, the check's empty database lacks that table, and the error is ignored. No fix was tried, and it has no expected failure.
