@@ -22,7 +22,7 @@
   and compares, as for `WHERE deleted IS NULL`. The advice for an automatic index is a `REINDEX` in a copy.
 - **Not tried:** checking only the changed rows, which needs each index's expression and a way to find extra entries.
 - **Tests:** `migration::index_that_becomes_stale_after_the_check_is_rebuilt`, which fails without the fix, and the
-  unit test in `import_reindex.rs`.
+  unit test in `crates/pagefill-import/src/check/computed_indexes.rs`.
 - **Cost:** the pause grows with the table. For 500,000 rows in 85 MB, with a debug build on a busy machine and three
   alternating runs, it went from 0.54-0.56 s to 1.50-2.46 s with an index of `lower(email)`. With that partial index
   it was 0.47-0.55 s before and 0.46-0.50 s after.

@@ -96,11 +96,13 @@ fn list_statements(connection: &Connection) -> Result<Vec<(String, String)>> {
         statements.push((format!("view {view}"), sql));
     }
     for table in list_tables("trigger")? {
-        let sql = "SELECT 1 FROM pragma_table_list(?) WHERE type != 'view' AND NOT wr";
-        let rowid_update = (connection.prepare(sql)?.exists([&table])?).then(|| {
-            let table = quote_identifier(&table);
-            format!("UPDATE {table} SET rowid = 0, oid = 0, _rowid_ = 0")
-        });
+        // This fires `UPDATE OF rowid`.
+        let sql = "SELECT format('UPDATE \"%w\" SET %s', ?1, group_concat(column1 || ' = 0'))
+            FROM (VALUES ('rowid'), ('oid'), ('_rowid_')), pragma_table_list(?1)
+            WHERE type != 'view' AND NOT wr
+                AND column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1))
+            HAVING count(*) > 0";
+        let rowid_update = query_texts(connection, sql, [&table])?;
         let writes = list_writes(connection, &table)
             .into_iter()
             .chain(rowid_update);

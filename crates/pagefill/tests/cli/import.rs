@@ -486,6 +486,11 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
         ("CREATE VIEW w AS SELECT a AS oid FROM v WHERE oid = 1", Some("view w")),
         ("CREATE VIEW w AS SELECT a FROM v UNION SELECT a AS oid FROM t ORDER BY oid", None),
         (
+            "CREATE TABLE u (a, oid AS (a + 1));
+             CREATE TRIGGER r AFTER UPDATE ON u BEGIN SELECT new.oid, new.rowid; END",
+            None,
+        ),
+        (
             "CREATE VIRTUAL TABLE f USING fts5(a, content=t);
              CREATE TRIGGER r AFTER UPDATE ON t BEGIN
                  INSERT INTO f (f, rowid, a) VALUES ('delete', old.rowid, old.a);
