@@ -4,9 +4,9 @@
   row by row, in 968 lines, and five forms still gave wrong answers.
 - **Fix:** the servers' SQLite compares each index with its content. A mismatch is refused, or rebuilt with `--rebuild-fts`, which is a
   flag because it would complete an index that omits rows on purpose. An index without content cannot be compared, and needs
-  `--accept-unverified-fts`. FTS3, FTS4 and FTS5 with its own content follow the same rule; their mismatch used to be only a warning
+  `--accept-unverified-fts`, unless it has `contentless_delete`: that removes a row by its rowid, whatever its terms. FTS3, FTS4 and FTS5 with its own content follow the same rule; their mismatch used to be only a warning
   (bug 118), although a deletion then failed with `SQLITE_CORRUPT`.
-- **Case:** `tests/cases/migration/import_keeps_stale_full_text_index.py` has 8 kinds of index with 7 contents. Of the 49 with content, 29 written by
+- **Case:** `tests/cases/migration/import_keeps_stale_full_text_index.py` has 9 kinds of index with 7 contents. Of the 49 with content, 29 written by
   SQLite 3.40.1 need the rebuild, 21 by 3.46.1 and 19 by 3.50.4, and all are then intact. `0fdca77` fails it.
 - **Tests:** `import::full_text_index_is_imported_without_a_flag_only_if_it_matches_its_content`, and in `migration`,
   `each_import_method_refuses_a_stale_full_text_index_or_rebuilds_it_on_request` and `change_during_an_import_is_refused_before_the_fence_or_else_behind_it`.

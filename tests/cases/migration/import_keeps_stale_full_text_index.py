@@ -2,7 +2,7 @@
 
 Trigger: an older SQLite has indexed a long REAL, text with NUL, or a rounded number. `--sqlite=VERSION` selects the build.
 Expected: the index matches its content before and after a deletion, with `--rebuild-fts` if it is refused. An index without
-content is refused. No index of plain text is refused. `--control` uses only those.
+content is refused, unless it has `contentless_delete`. No index of plain text is refused. `--control` uses only those.
 """
 
 import itertools
@@ -25,6 +25,8 @@ MODULES = [
     "fts4 (body)",
     "fts4 (body, content=documents)",
 ]
+if sqlite3.sqlite_version_info >= (3, 43):
+    MODULES.append("fts5 (body, content='', contentless_delete=1, tokenize=trigram)")
 PLAIN_CONTENT = ("value", "hello world")
 CONTENTS = [
     ("value", 0.1 + 0.2),
@@ -53,7 +55,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         source.execute("INSERT INTO notes VALUES (1, ?), (2, 'other')", (value,))
         source.execute("INSERT INTO search (rowid, body) SELECT id, body FROM documents")
         result = cluster.run_cli("import", tenant, path, *cluster.store_flags, check=False)
-        if "content=''" in module:
+        if module.endswith("content='')"):
             if "--accept-unverified-fts" not in result.stderr:
                 differences.append(f"{module} of {value!r} is accepted")
             continue
@@ -72,6 +74,10 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
             f"INSERT INTO search {check}",
             f"SELECT rowid FROM search WHERE search MATCH '{'oth' if 'trigram' in module else 'other'}'",
         )
+        if "contentless_delete" in module:
+            source.execute("CREATE VIRTUAL TABLE temp.terms USING fts5vocab (main, search, instance)")
+            for (term,) in source.execute("SELECT term FROM terms WHERE doc = 1").fetchall():
+                assert cluster.execute_sql(tenant, f"""SELECT rowid FROM search('"{term}"')""") == [], term
         if actual != [(2,)]:
             differences.append(f"{module} of {expression} for {value!r}: {actual}")
     if differences:

@@ -3,7 +3,7 @@
 //! Versions of SQLite produce different terms for some values. A server could not remove the terms of
 //! another version, so `MATCH` would find rows that have been changed or deleted.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rusqlite::{Connection, ErrorCode};
 
 use super::extensions::MISSING_TABLE_PREFIX;
@@ -143,6 +143,17 @@ impl FullTextIndex<'_> {
         }
     }
 
+    fn passes_quick_check(&self) -> Result<bool> {
+        let sql = "SELECT * FROM pragma_quick_check(?)";
+        Ok(query_texts(self.connection, sql, [&self.name])? == ["ok"])
+    }
+
+    /// Returns whether the index has `contentless_delete=1`, and so removes a row without its terms.
+    fn deletes_by_rowid(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM pragma_table_info(? || '_docsize') WHERE name = 'origin'";
+        Ok(self.connection.prepare(sql)?.exists([&self.name])?)
+    }
+
     fn matches_content(&self, content: &Content, baseline: Baseline<'_>) -> Result<bool> {
         match baseline {
             Baseline::EarlierState(stale) if stale.contains(&self.name) => return Ok(false),
@@ -156,11 +167,7 @@ impl FullTextIndex<'_> {
                 self.use_temporary_schema(|| self.compare_external_fts5(table))
             }
             (_, Baseline::PageCheck { has_finding: false }) => Ok(true),
-            _ => Ok(query_texts(
-                self.connection,
-                "SELECT * FROM pragma_quick_check(?)",
-                [&self.name],
-            )? == ["ok"]),
+            _ => self.passes_quick_check(),
         }
     }
 
@@ -181,9 +188,17 @@ impl FullTextIndex<'_> {
     /// Returns whether the tenant's copy of the index must be rebuilt.
     fn check_index(&self, policy: FullTextPolicy, baseline: Baseline<'_>) -> Result<bool> {
         let (name, content) = (&self.name, self.find_content()?);
+        let has_finding = matches!(baseline, Baseline::PageCheck { has_finding: true });
+        if self.deletes_by_rowid()? {
+            ensure!(
+                !has_finding || self.passes_quick_check()?,
+                "full-text index {name} is damaged"
+            );
+            return Ok(false);
+        }
         let has_content = !matches!(content, Content::Absent);
         if policy.accepts_unverified && !(policy.rebuilds_stale && has_content) {
-            if matches!(baseline, Baseline::PageCheck { has_finding: true }) {
+            if has_finding {
                 (self.check_readability())
                     .with_context(|| format!("full-text index {name} is damaged"))?;
             }

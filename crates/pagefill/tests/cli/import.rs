@@ -253,6 +253,11 @@ async fn corrupt_database_is_refused_and_leaked_pages_are_not() {
             "full-text index search is damaged",
         ),
         (
+            "CREATE VIRTUAL TABLE search USING fts5 (body, content='', contentless_delete=1);
+             INSERT INTO search VALUES ('text'); DELETE FROM search_data WHERE id > 10",
+            "full-text index search is damaged",
+        ),
+        (
             "CREATE VIRTUAL TABLE search USING fts5 (body, content='');
              INSERT INTO search VALUES ('text'); DELETE FROM search_data WHERE id > 10",
             "full-text index search is damaged",
@@ -338,7 +343,7 @@ async fn full_text_index_is_imported_without_a_flag_only_if_it_matches_its_conte
         (
             "fts5 (title, content='', contentless_delete=1)",
             first_row,
-            lacks_content,
+            None,
         ),
         (
             "fts5 (title, note UNINDEXED, content='', contentless_unindexed=1)",
