@@ -9,13 +9,6 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 mod websocket;
-mod websocket_barrier;
-mod websocket_disconnect;
-mod websocket_drain;
-mod websocket_flow;
-mod websocket_output;
-mod websocket_router;
-mod websocket_stream;
 
 use axum::Router;
 use axum::routing::{get, post};

@@ -92,9 +92,9 @@ impl BackendStream {
         Ok(response.results)
     }
 
-    /// Returns the state after the latest request that was answered.
-    pub fn is_autocommit(&self) -> bool {
-        !self.baton.as_deref().is_some_and(Baton::has_transaction)
+    /// Returns whether a transaction was open after the latest request that was answered.
+    pub fn has_transaction(&self) -> bool {
+        self.baton.as_deref().is_some_and(Baton::has_transaction)
     }
 
     /// Closes the stream. If that fails, the backend expires it.

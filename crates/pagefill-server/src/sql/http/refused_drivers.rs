@@ -18,8 +18,9 @@ const DJANGO_BATCH_PREFIX: &[u8] =
 const SERVERLESS_PIPELINE_PREFIXES: [&[u8]; 3] = [
     br#"{"baton":null,"requests":[{"type":"batch","batch":{"steps":["#,
     br#"{"baton":null,"requests":[{"type":"describe","sql":""#,
-    br#"{"baton":null,"requests":[{"type":"sequence","sql":""#,
+    SERVERLESS_SCRIPT_PREFIX,
 ];
+const SERVERLESS_SCRIPT_PREFIX: &[u8] = br#"{"baton":null,"requests":[{"type":"sequence","sql":""#;
 const SERVERLESS_PIPELINE_SUFFIX: &[u8] = br#"},{"type":"get_autocommit"}]}"#;
 /// The ends of its cursors: since version 1.2, and before that for a statement and for a batch.
 const SERVERLESS_CURSOR_SUFFIXES: [&[u8]; 3] = [
@@ -62,6 +63,8 @@ fn has_serverless_encoding(path: &str, body: &[u8]) -> bool {
         "/v3/pipeline" => {
             (SERVERLESS_PIPELINE_PREFIXES.iter()).any(|prefix| body.starts_with(prefix))
                 && body.ends_with(SERVERLESS_PIPELINE_SUFFIX)
+                // Before version 1.2, a script was the only request of its pipeline.
+                || body.starts_with(SERVERLESS_SCRIPT_PREFIX) && !contains_bytes(body, br#""},{""#)
         }
         "/v3/cursor" => {
             body.starts_with(br#"{"baton":"#)
@@ -124,7 +127,8 @@ impl RefusedDriver {
             }
             // For a pipeline, the driver reports only the status of an HTTP error.
             Self::Serverless if parts.uri.path() == "/v3/pipeline" => {
-                let results = vec![Err(error.into()).into(); 2];
+                let request_count = 1 + usize::from(body.ends_with(SERVERLESS_PIPELINE_SUFFIX));
+                let results = vec![Err(error.into()).into(); request_count];
                 let response = PipelineResponse {
                     results,
                     ..PipelineResponse::default()

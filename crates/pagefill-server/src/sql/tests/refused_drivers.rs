@@ -7,6 +7,9 @@ const VERSION: &str = "x-libsql-client-version";
 const EXECUTE: &str = r#"{"stmt": {"sql": "CREATE TABLE t (a)"}}"#;
 const PIPELINE: &str = r#"{"requests": [{"type": "sequence", "sql": "CREATE TABLE t (a)"}, {"type": "get_autocommit"}]}"#;
 const SERVERLESS_PIPELINE: &str = r#"{"baton":null,"requests":[{"type":"sequence","sql":"CREATE TABLE t (a)"},{"type":"get_autocommit"}]}"#;
+const EARLY_SERVERLESS_SCRIPT: &str =
+    r#"{"baton":null,"requests":[{"type":"sequence","sql":"CREATE TABLE t (a)"}]}"#;
+const CLOSED_SCRIPT: &str = r#"{"baton":null,"requests":[{"type":"sequence","sql":"CREATE TABLE t (a)"},{"type":"close"}]}"#;
 const CURSOR: &str = r#"{"baton":null,"batch":{"steps":[{"stmt":{"sql":"CREATE TABLE t (a)","args":[],"want_rows":true}}]}}"#;
 const EARLY_SERVERLESS_CURSOR: &str = r#"{"baton":null,"batch":{"steps":[{"stmt":{"sql":"CREATE TABLE t (a)","args":[],"named_args":[],"want_rows":true}}]}}"#;
 const DJANGO_BATCH: &str = r#"{"batch": {"steps": [{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": "PRAGMA foreign_keys = ON"}}, {"stmt": {"sql": "CREATE TABLE t (a)"}}, {"stmt": {"sql": "COMMIT"}}]}}"#;
@@ -43,6 +46,13 @@ async fn only_the_drivers_that_lose_data_are_refused() {
             SERVERLESS_PIPELINE,
             Some("@libsql/client"),
         ),
+        (
+            "v3/pipeline",
+            other,
+            EARLY_SERVERLESS_SCRIPT,
+            Some("@libsql/client"),
+        ),
+        ("v3/pipeline", other, CLOSED_SCRIPT, None),
         ("v3/pipeline", other, PIPELINE, None),
         ("v2/pipeline", other, SERVERLESS_PIPELINE, None),
         ("v3/pipeline", curl, SERVERLESS_PIPELINE, None),

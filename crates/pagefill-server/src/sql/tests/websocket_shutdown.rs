@@ -4,7 +4,7 @@ use tokio::time::{Instant, sleep};
 
 use super::websocket_failures::create_execute;
 use super::*;
-use crate::sql::websocket_drain::Drain;
+use crate::sql::websocket::drain::Drain;
 
 /// Runs `statements` in a loop on each of several streams, each of which starts at another one.
 /// Returns the index of the statement that each stream was answered last.

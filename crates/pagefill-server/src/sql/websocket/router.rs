@@ -8,10 +8,10 @@ use pagefill_sql::StoredSql;
 use serde::Deserialize;
 use tokio::sync::mpsc;
 
-use super::MAX_REQUEST_BYTES;
-use super::stream::BackendStream;
-use super::websocket::SocketState;
-use super::websocket_stream::{Job, Operation, serve_stream};
+use super::SocketState;
+use super::stream::{Job, Operation, serve_stream};
+use crate::sql::MAX_REQUEST_BYTES;
+use crate::sql::stream::BackendStream;
 
 const MAX_STREAM_COUNT: usize = 1024;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use pagefill_format::TenantName;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use super::MAX_REQUEST_BYTES;
 use crate::buffer_budget::Reservation;
+use crate::sql::MAX_REQUEST_BYTES;
 use crate::{ApiError, BufferBudget};
 
 const WINDOW_BYTES: usize = MAX_REQUEST_BYTES;

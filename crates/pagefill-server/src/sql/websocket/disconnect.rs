@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use tokio_tungstenite::tungstenite::error::{Error, ProtocolError};
 use tokio_util::sync::CancellationToken;
 
-use super::websocket_output::Outgoing;
+use super::output::Outgoing;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -10,8 +10,8 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::websocket_drain::Drain;
-use super::websocket_flow::Admission;
+use super::drain::Drain;
+use super::flow::Admission;
 use crate::buffer_budget::Reservation;
 
 /// Pings keep proxies from closing an idle connection, and make TCP notice a dead client.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::websocket_output::Responder;
+use super::output::Responder;
 
 const PONG_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -1,5 +1,13 @@
 //! Hrana over WebSocket: the connection, with its authentication.
 
+mod barrier;
+mod disconnect;
+pub(super) mod drain;
+mod flow;
+mod output;
+mod router;
+mod stream;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,17 +28,17 @@ use tokio::sync::mpsc::{self, error::SendError};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::MAX_REQUEST_BYTES;
-use super::json::parse_json;
-use super::tenant::Tenant;
-use super::websocket_barrier::Barrier;
-use super::websocket_disconnect::{probe_client, read_message};
-use super::websocket_drain::{Drain, QUIET_INTERVAL};
-use super::websocket_flow::FlowControl;
-use super::websocket_output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messages};
-use super::websocket_router::{Request, Route, Router};
-use super::websocket_stream::{Job, Operation};
+use self::barrier::Barrier;
+use self::disconnect::{probe_client, read_message};
+use self::drain::{Drain, QUIET_INTERVAL};
+use self::flow::FlowControl;
+use self::output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messages};
+use self::router::{Request, Route, Router};
+use self::stream::{Job, Operation};
 use crate::client_socket::ReadLimit;
+use crate::sql::MAX_REQUEST_BYTES;
+use crate::sql::json::parse_json;
+use crate::sql::tenant::Tenant;
 use crate::{ApiError, AppState};
 
 /// The limit on the bytes that are read before `hello` has succeeded.
@@ -49,7 +57,7 @@ enum ClientMessage {
 }
 
 /// What a connection shares with the tasks of its streams.
-pub(super) struct SocketState {
+struct SocketState {
     pub state: AppState,
     pub tenant: TenantName,
     pub barrier: Barrier,
@@ -113,7 +121,7 @@ pub(super) async fn accept_upgrade(
     if upgrade.selected_protocol().is_none()
         && (upgrade.requested_protocols()).any(|protocol| protocol == "hrana3-protobuf")
     {
-        return Err(super::http::reject_protobuf().await);
+        return Err(crate::sql::http::reject_protobuf().await);
     }
     let task_token = state.tasks.token();
     Ok(upgrade

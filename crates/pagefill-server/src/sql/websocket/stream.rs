@@ -15,11 +15,11 @@ use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::stream::{BackendStream, Cursor, RawResult, report_spool_error};
-use super::websocket::SocketState;
-use super::websocket_output::Responder;
+use super::SocketState;
+use super::output::Responder;
 use crate::ApiError;
 use crate::buffer_budget::Reservation;
+use crate::sql::stream::{BackendStream, Cursor, RawResult, report_spool_error};
 
 /// Shorter than the time after which the backend expires an idle stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
@@ -83,7 +83,6 @@ pub(super) async fn serve_stream(
         cursor: None,
         unfinished_cursor: None,
         transaction: None,
-        may_be_in_transaction: false,
         is_connection_modified: false,
         failure: None,
     };
@@ -132,7 +131,6 @@ struct StreamTask {
     unfinished_cursor: Option<Arc<()>>,
     /// Present while a transaction is believed to be open.
     transaction: Option<Arc<()>>,
-    may_be_in_transaction: bool,
     /// Whether the stream cannot continue on a new connection.
     is_connection_modified: bool,
     failure: Option<Failure>,
@@ -143,7 +141,7 @@ impl StreamTask {
         loop {
             let mut queued_jobs = Vec::new();
             let idle_transaction =
-                (self.may_be_in_transaction).then(|| self.socket.flow.track_idle_transaction());
+                (self.stream.has_transaction()).then(|| self.socket.flow.track_idle_transaction());
             let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
             match timeout(KEEPALIVE_INTERVAL, receive).await {
                 Ok(0) => break,
@@ -246,7 +244,7 @@ impl StreamTask {
         if let Err(error) = self.check_token(job).map_err(Error::from) {
             if effects.may_open_transaction()
                 || effects.may_modify_connection
-                || (effects.statement_count > 0 && self.may_be_in_transaction)
+                || (effects.statement_count > 0 && self.stream.has_transaction())
             {
                 self.abort_transaction(&error);
             }
@@ -254,7 +252,7 @@ impl StreamTask {
         }
         let failure = self.failure.as_ref()?;
         if failure.recovery == Recovery::BeginOrRollback && effects.starts_with_begin {
-            if !self.may_be_in_transaction {
+            if !self.stream.has_transaction() {
                 self.failure = None;
             } else if let Err(error) = self.roll_back().await {
                 return Some(Err(error));
@@ -280,8 +278,8 @@ impl StreamTask {
         if self.stream.baton.is_some() {
             let rollback = StreamRequest::Sequence("ROLLBACK".into());
             let result = self.stream.execute(vec![rollback], self.grant).await;
-            match result.map(|_| self.stream.is_autocommit()) {
-                Ok(true) => {}
+            match result.map(|_| self.stream.has_transaction()) {
+                Ok(false) => {}
                 Err(error) if self.is_connection_modified && error.code != "STREAM_EXPIRED" => {
                     // The client has ended its transaction, so its next BEGIN repeats this rollback.
                     if let Some(failure) = &mut self.failure {
@@ -289,11 +287,11 @@ impl StreamTask {
                     }
                     return Err(error.into());
                 }
-                Ok(false) => self.stream.close(self.grant).await,
+                Ok(true) => self.stream.close(self.grant).await,
                 Err(_) => self.stream.baton = None,
             }
         }
-        self.set_autocommit(true);
+        self.update_drain();
         self.failure = (self.is_connection_modified && self.stream.baton.is_none()).then(|| {
             let message =
                 "the stream has lost its pragmas and temporary objects; open a new stream";
@@ -334,10 +332,11 @@ impl StreamTask {
                 (effects.boundaries == [Boundary::End]).then(|| answer_rollback(request))?
             });
             let rollback_responses: Vec<_> = rollback_responses.collect();
+            let was_in_transaction = self.stream.has_transaction();
             match self.stream.execute(requests, grant).await {
                 Ok(mut results) => {
                     let error = results.iter().find_map(RawResult::get_error);
-                    self.record_results(&effects, error);
+                    self.record_results(was_in_transaction, &effects, error);
                     if let Some(state) = discarded_state
                         && results[state.request_index].get_error().is_none()
                     {
@@ -402,25 +401,30 @@ impl StreamTask {
 
     /// Follows requests that have run. Fails the stream if the client expects a transaction that
     /// it does not have. `error` is their first, if known.
-    fn record_results(&mut self, effects: &[StreamEffects], error: Option<&Error>) {
-        let mut expected = ExpectedTransaction::new(self.may_be_in_transaction);
+    fn record_results(
+        &mut self,
+        was_in_transaction: bool,
+        effects: &[StreamEffects],
+        error: Option<&Error>,
+    ) {
+        let mut expected = ExpectedTransaction::new(was_in_transaction);
         for effects in effects {
             self.is_connection_modified |= effects.may_modify_connection;
             expected.apply_boundaries(&effects.boundaries);
         }
-        let is_autocommit = self.stream.is_autocommit();
-        self.set_autocommit(is_autocommit);
-        if is_autocommit && expected.is_opened() {
+        self.update_drain();
+        if !self.stream.has_transaction() && expected.is_opened() {
             let step_error = Error::new("SQLITE_ERROR", "a batch did not open its transaction");
             self.abort_transaction(error.unwrap_or(&step_error));
         }
     }
 
-    fn set_autocommit(&mut self, is_autocommit: bool) {
-        self.may_be_in_transaction = !is_autocommit;
+    /// Makes a shutdown wait for the stream while that has a transaction.
+    fn update_drain(&mut self) {
         let (transaction, drain) = (self.transaction.take(), &self.socket.drain);
         let track_transaction = || drain.track_transaction(self.job_arrived_at);
-        self.transaction = (!is_autocommit).then(|| transaction.unwrap_or_else(track_transaction));
+        self.transaction =
+            (self.stream.has_transaction()).then(|| transaction.unwrap_or_else(track_transaction));
     }
 
     /// Keeps an idle stream from expiring, unless it is in a transaction. Ignores errors: if the
@@ -428,7 +432,7 @@ impl StreamTask {
     async fn send_keepalive(&mut self) {
         let grant = self.socket.latest_grant.lock().unwrap_or(self.grant);
         if self.transaction.is_none()
-            && !(self.failure.is_some() && self.may_be_in_transaction)
+            && !(self.failure.is_some() && self.stream.has_transaction())
             && self.stream.baton.is_some()
         {
             _ = (self
@@ -443,13 +447,13 @@ impl StreamTask {
         request: StreamRequest,
         effects: &StreamEffects,
     ) -> Result<String, Error> {
-        let started_at = Instant::now();
+        let (started_at, was_in_transaction) = (Instant::now(), self.stream.has_transaction());
         let result = self.stream.open_cursor(request, self.grant).await;
         let result = result.map_err(Error::from);
         self.cursor = Some(result.inspect_err(|error| self.record_failure(error.clone()))?);
         self.grant_checked_at = Some(started_at);
         self.unfinished_cursor = Some(self.socket.drain.track_transaction(self.job_arrived_at));
-        self.record_results(std::slice::from_ref(effects), None);
+        self.record_results(was_in_transaction, std::slice::from_ref(effects), None);
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
@@ -548,7 +552,7 @@ impl StreamTask {
 
     fn record_failure(&mut self, error: Error) {
         self.transaction = None;
-        let recovery = match self.may_be_in_transaction {
+        let recovery = match self.stream.has_transaction() {
             // After any other error, a BEGIN may be a nested one that continues the transaction.
             true if error.code == "STREAM_EXPIRED" => Recovery::RollbackUntilCommit,
             true => Recovery::Rollback,

@@ -29,7 +29,7 @@ const MAX_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(18);
 const SENDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Drain {
+pub(in crate::sql) struct Drain {
     started_at: OnceLock<Instant>,
     /// Each stream with an open transaction or an unfinished cursor holds a strong reference.
     transactions: Arc<()>,
