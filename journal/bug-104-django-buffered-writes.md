@@ -1,5 +1,6 @@
 # Bug 104: Django's driver misreported the writes that it buffers
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/django_save_in_atomic_inserts_nothing.py`,
   `tests/cases/clients/django_conditional_update_reports_one_row.py`,

@@ -1,5 +1,6 @@
 # Bug 105: Django's driver dropped writes after a lost commit
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/django_drops_writes_after_lost_commit.py`, which uses the old driver and still fails.
 - **Symptom:** after a server died during one commit, the connection's later writes succeeded and were never stored.

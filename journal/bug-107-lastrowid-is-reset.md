@@ -1,5 +1,6 @@
 # Bug 107: Python's `lastrowid` became 0 after a later statement
 
+- **The `libsql` packages** are now [refused](refused-drivers.md). The workarounds and cases below that served only them are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/lastrowid_is_reset_to_zero.py`,
   `tests/cases/clients/lastrowid_is_reset_by_fts4_trigger.py`.

@@ -1,5 +1,6 @@
 # Bug 125: statements autocommitted while the client expected a transaction
 
+- **The `libsql` packages** are now [refused](refused-drivers.md). The workarounds and cases below that served only them are deleted.
 - **Found by:** a model-run check of the changes to SQL and its clients.
 - **Cases:** `tests/cases/clients/websocket_release_ends_failed_begin.py`,
   `tests/cases/clients/script_with_open_savepoint_autocommits.py`,

@@ -1,5 +1,6 @@
 # Bug 133: a Rust statement that is prepared before `transaction()` survives its rollback
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the changes to SQL and its clients.
 - **Cases:** `tests/cases/clients/rust_statement_survives_rollback.py`, an expected failure.
 - **Symptom:** The statement autocommits, with no error, unless the transaction already holds the write lock.

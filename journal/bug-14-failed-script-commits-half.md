@@ -1,5 +1,6 @@
 # Bug 14: Python committed half a transaction after a failed script
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/python_failed_script_commits_half_transaction.py`.
 - **Symptom:** after a failed `BEGIN; ...; COMMIT` script the client skipped its next BEGIN, so a debit

@@ -1,5 +1,6 @@
 # Bug 146: Python's implicit BEGIN committed half a transaction
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/implicit_begin_commits_half_of_savepoint.py`.
 - **Symptom:** after a script that left a SAVEPOINT open, a write and `commit()` stored only that write, with no error.

@@ -1,5 +1,6 @@
 # Bug 15: a statement prepared before BEGIN discarded its transaction
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/prepared_statement_drops_open_transaction.py`.
 - **Symptom:** the statement was acknowledged and rolled back, and the following ones autocommitted.

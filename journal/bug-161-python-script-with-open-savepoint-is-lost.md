@@ -1,6 +1,6 @@
 # Bug 161: Python's `Connection.executescript` loses a script that leaves a SAVEPOINT open
 
-- **Status:** open.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/python_script_with_open_savepoint_is_lost.py`, an expected failure.
 - **Symptom:** `executescript("SAVEPOINT a; INSERT ...")` and `commit()` raise nothing, and store nothing. A file stores the row.

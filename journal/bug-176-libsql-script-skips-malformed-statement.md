@@ -1,6 +1,6 @@
 # Bug 176: the `libsql` packages drop a script's malformed statement and commit the rest
 
-- **Status:** open. No server can fix it.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/script_skips_malformed_statement.py`, also with `--rust` and `--node`, as expected failures.
 - **Symptom:** `BEGIN; INSERT ... VALUES (-10; INSERT ... VALUES (10); COMMIT;` succeeds and stores the second row, with a

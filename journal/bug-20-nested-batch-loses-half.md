@@ -1,5 +1,6 @@
 # Bug 20: Rust `commit()` succeeded after a nested batch had rolled back half
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Cases:** `tests/cases/clients/rust_commit_succeeds_after_nested_batch.py`.
 - **Symptom:** the debit was rolled back, the credit autocommitted, and `commit()` returned Ok.

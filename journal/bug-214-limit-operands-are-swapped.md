@@ -1,6 +1,6 @@
 # Bug 214: the `libsql` packages swap the operands of `LIMIT offset, count`
 
-- **Status:** narrowed. It is open for statements that are not prepared.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/limit_operands_are_swapped.py`, also with `--node`. With `--script` it is an expected failure.
 - **Symptom:** `LIMIT 2, 5` returned rows 6 and 7, and a DELETE that should keep the newest rows deleted those.

@@ -1,5 +1,6 @@
 # Bug 215: a pragma that the `libsql` packages sent in a cursor lasted for one write
 
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/pragma_through_cursor_is_lost.py`.
 - **Symptom:** in Node.js, `pragma("foreign_keys = OFF")` succeeded, and the second `REPLACE` after it deleted child rows.

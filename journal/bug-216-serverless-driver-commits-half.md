@@ -1,6 +1,6 @@
 # Bug 216: `@tursodatabase/serverless` commits the rest of a transaction after a failed request
 
-- **Status:** narrowed. It is open for errors that do not come from running the request.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/serverless_driver_commits_half.py`, also with `--idle`. With `--transport`, `--proxy`, `--token` or `--body` it is an expected failure, as is `serverless_loses_settings_after_network_error.py`.
 - **Symptom:** of a debit and a credit in `Promise.all`, the first failed with `STREAM_EXPIRED` and the second committed.

@@ -1,6 +1,6 @@
 # Bug 217: Python's `libsql` reports an earlier write's counters after `RETURNING`
 
-- **Status:** open.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/returning_reports_previous_counters.py`, as an expected failure.
 - **Symptom:** after a write with `RETURNING`, `lastrowid` and `rowcount` are those of an earlier write.

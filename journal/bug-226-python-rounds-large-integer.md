@@ -1,6 +1,6 @@
 # Bug 226: Python's `libsql` binds an integer outside 32 bits as a float
 
-- **Status:** open. No server can fix it.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/python_rounds_large_integer.py`, as an expected failure.
 - **Symptom:** the parameter `2**53 + 1` is stored as `2**53`, and its `typeof` is `real`. A local database gets the same value.

@@ -78,7 +78,7 @@ no write failed or took over 0.6 s. Test: `listener_closes_between_deferred_tran
 Cost: the concurrent `COMMIT` under "Not fixed".
 
 A model-run check of that change found that a write which queued for 2 s counted as idle, and released the held responses. With
-14 clients, about 20 of 48 other writes failed (`tests/cases/clients/queued_write_releases_held_commit.py`). A transaction with a
+14 clients, about 20 of 48 other writes failed (`overlapping_transactions_disable_http_drain.py --clients 14`). A transaction with a
 request in flight is no longer idle, and one run then had no failure. Test:
 `request_that_queues_for_the_write_lock_does_not_release_a_held_response`. Cost: a slow query extends a hold (see "Not fixed").
 

@@ -1,6 +1,6 @@
 # Bug 247: the `libsql` packages continue a transaction whose `ROLLBACK` was not delivered
 
-- **Status:** narrowed. It is fixed if the client returns to a server that has restarted, and open otherwise.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients, whose load run met it twice in 200 s.
 - **Case:** `tests/cases/clients/undelivered_rollback_commits_half.py`, also with `--kill` and `--node`. With `--network` or `--kill --redirect` it is an expected failure, as is `node_stays_expired_after_undelivered_rollback.py`.
 - **Symptom:** a statement and its block's `ROLLBACK` both got "Connection refused" from a server that only forwarded. Python's next block sent no `BEGIN`, and committed the failed block's first half. In Node.js a later `INSERT` succeeded inside the abandoned transaction and was lost, and each later `BEGIN` failed and kept the write lock held.

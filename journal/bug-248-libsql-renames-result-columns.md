@@ -1,6 +1,6 @@
 # Bug 248: the `libsql` packages rename result columns that have no alias
 
-- **Status:** open.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/libsql_renames_result_columns.py`, an expected failure.
 - **Symptom:** in Node.js, `SELECT count(*)` returns the key `count (*)`. An outer query's `"count(*)"` then is a string, so its `WHERE` matches other rows. A view is stored with the changed names.

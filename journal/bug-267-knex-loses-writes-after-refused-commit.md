@@ -1,5 +1,6 @@
 # Bug 267: after a `COMMIT` that violates a deferred foreign key, Knex's later writes were lost
 
+- **The `libsql` packages** are now [refused](refused-drivers.md). The workarounds and cases below that served only them are deleted.
 - **Status:** fixed for a `COMMIT` that reaches the owner. They now fail, which is an open part of [bug 249](bug-249-knex-stays-expired.md).
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/knex_loses_writes_after_refused_commit.py`, also with `--http`.

@@ -1,6 +1,6 @@
 # Bug 268: `transaction()` of Node.js's `libsql` threw `UNAVAILABLE` for a transaction that committed
 
-- **Status:** fixed.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/node_rollback_hides_unknown_outcome.py`.
 - **Symptom:** the client's server was cut off during a `COMMIT`. The advised retry would have applied the transaction twice.

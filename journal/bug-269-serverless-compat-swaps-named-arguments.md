@@ -1,6 +1,6 @@
 # Bug 269: `@tursodatabase/serverless/compat` binds named arguments by index
 
-- **Status:** open. No server can fix it without refusing correct programs.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/serverless_compat_swaps_named_arguments.py`, as an expected failure.
 - **Symptom:** `UPDATE stock SET quantity = :quantity WHERE id = :id` with `{id: 1, quantity: 2}` sets the quantity of row 2 to 1.

@@ -1,6 +1,6 @@
 # Bug 271: Python's `libsql` accumulates `rowcount`, and omits `BEGIN` before some writes
 
-- **Status:** open. No server can fix it.
+- **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/python_differs_from_sqlite3.py`, also with `--rollback`, as expected failures.
 - **Symptom:** on a reused cursor, an `UPDATE` of no row reports 1, which defeats optimistic locking. A `REPLACE`, or an `INSERT` that starts with a comment, survives `rollback()`.
