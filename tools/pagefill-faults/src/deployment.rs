@@ -110,6 +110,8 @@ impl Deployment {
             server.arguments.extend(options.serve_arguments.clone());
             let interposer = Interposer::create(&server.data_directory)?;
             server.environment = interposer.build_environment(get_source_ip(index));
+            // Each server reaches the store through a proxy of its own. Earlier releases lack the flag.
+            (server.environment).push(("PAGEFILL_CLUSTER_NAME".into(), "faults".into()));
             interposers.push(interposer);
             servers.push(server);
             proxies.extend([store_proxy, peer_proxy]);
