@@ -358,7 +358,10 @@ impl Connection {
             Some(sql) => {
                 let (sql_id, sql) = (STORED_SQL_ID, sql.to_owned());
                 Payload::Pipeline(vec![
-                    StreamRequest::StoreSql { sql_id, sql },
+                    StreamRequest::StoreSql {
+                        sql_id,
+                        sql: sql.into(),
+                    },
                     StreamRequest::Batch { batch },
                     StreamRequest::CloseSql { sql_id },
                 ])

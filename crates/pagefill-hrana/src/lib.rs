@@ -6,10 +6,12 @@ pub mod lexer;
 pub mod pragma;
 mod protocol;
 mod result_code;
+mod sql_text;
 #[cfg(feature = "rusqlite")]
 mod sqlite;
 mod value;
 
 pub use error::{CommitState, Error};
 pub use protocol::*;
+pub use sql_text::SqlText;
 pub use value::Value;

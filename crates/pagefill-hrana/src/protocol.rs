@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitState, Error, Value};
+use crate::{CommitState, Error, SqlText, Value};
 
 /// The HTTP header, with the value `NAME/VERSION`, by which a client asks for SQLite's own behavior.
 pub const CLIENT_HEADER: &str = "x-pagefill-client";
@@ -34,7 +34,7 @@ pub enum StreamRequest {
     Describe(SqlSource),
     StoreSql {
         sql_id: i32,
-        sql: String,
+        sql: SqlText,
     },
     CloseSql {
         sql_id: i32,
@@ -105,7 +105,7 @@ pub struct CursorChunk {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SqlSource {
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub sql: Option<String>,
+    pub sql: Option<SqlText>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql_id: Option<i32>,
 }
@@ -113,7 +113,7 @@ pub struct SqlSource {
 impl From<&str> for SqlSource {
     fn from(sql: &str) -> Self {
         Self {
-            sql: Some(sql.to_owned()),
+            sql: Some(sql.into()),
             sql_id: None,
         }
     }

@@ -5,13 +5,14 @@
 //! default. So the table is rebuilt here, and its rows are converted and checked.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use pagefill_hrana::{Error, Stmt};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{OptionalExtension, ffi};
 
-use crate::lexer::{classify_statement, is_any_keyword, split_tokens, starts_with_keywords};
+use crate::lexer::{
+    ParsedStatement, Token, is_any_keyword, list_tokens, starts_with_keywords, unquote_name,
+};
 use crate::statement::Executor;
 use crate::table::{TableColumns, is_autoincrement, quote_name};
 
@@ -45,48 +46,6 @@ pub(crate) struct AlterColumn<'a> {
     definition: &'a str,
 }
 
-pub(crate) struct Token<'a> {
-    pub text: &'a str,
-    pub range: Range<usize>,
-    /// The number of parentheses around the token.
-    pub depth: usize,
-}
-
-/// Unlike `split_tokens`, keeps a name with a doubled quote in one token.
-pub(crate) fn list_tokens(sql: &str) -> Vec<Token<'_>> {
-    let (mut tokens, mut depth) = (Vec::<Token<'_>>::new(), 0_usize);
-    for text in split_tokens(sql) {
-        let mut start = text.as_ptr().addr() - sql.as_ptr().addr();
-        let end = start + text.len();
-        let is_continued = |last: &mut Token<'_>| {
-            last.range.end == start
-                && text.starts_with(['"', '\'', '`'])
-                && last.text.starts_with(&text[..1])
-        };
-        if let Some(first_part) = tokens.pop_if(is_continued) {
-            start = first_part.range.start;
-        }
-        depth = depth.saturating_sub(usize::from(text == ")"));
-        tokens.push(Token {
-            text: &sql[start..end],
-            range: start..end,
-            depth,
-        });
-        depth += usize::from(text == "(");
-    }
-    tokens
-}
-
-pub(crate) fn unquote_name(token: &str) -> String {
-    match token.as_bytes() {
-        [b'[', .., b']'] => token[1..token.len() - 1].to_owned(),
-        [first @ (b'"' | b'\'' | b'`'), .., last] if first == last => {
-            token[1..token.len() - 1].replace(&token[..1].repeat(2), &token[..1])
-        }
-        _ => token.to_owned(),
-    }
-}
-
 fn create_error(message: String) -> Error {
     Error::new(
         "SQLITE_ERROR",
@@ -116,8 +75,8 @@ impl<'a> AlterColumn<'a> {
             .iter()
             .all(|(token, keyword)| token.text.eq_ignore_ascii_case(keyword))
             .then(|| Self {
-                table: unquote_name(table.text),
-                column: unquote_name(column.text),
+                table: unquote_name(table.text).into(),
+                column: unquote_name(column.text).into(),
                 definition: &sql[range],
             })
     }
@@ -197,7 +156,7 @@ impl Executor {
     }
 
     fn run_step(&mut self, sql: &str) -> Result<(), Error> {
-        self.execute_statement(sql, classify_statement(sql), &Stmt::default(), None)
+        self.execute_statement(ParsedStatement::new(sql), &Stmt::default(), None)
             .map(drop)
     }
 
@@ -260,7 +219,7 @@ impl Executor {
 
     fn rebuild_table(&mut self, alteration: &AlterColumn<'_>) -> Result<(), Error> {
         let target = format!("main.{}", quote_name(&alteration.table));
-        let column = unquote_name(list_tokens(alteration.definition)[0].text);
+        let column = unquote_name(list_tokens(alteration.definition)[0].text).into_owned();
         if !column.eq_ignore_ascii_case(&alteration.column) {
             let [old_name, new_name] = [&alteration.column, &column].map(|name| quote_name(name));
             self.run_step(&format!(

@@ -1,13 +1,16 @@
 //! Requests by which Hrana clients would lose state or errors, or try to leave a lost stream.
 
+use std::borrow::Cow;
+
 use pagefill_hrana::{
-    Batch, BatchCond, BatchResult, DescribeResult, Error, StmtResult, StreamRequest, StreamResponse,
+    Batch, BatchCond, BatchResult, DescribeResult, Error, SqlText, StmtResult, StreamRequest,
+    StreamResponse,
 };
 
 use crate::StoredSql;
 use crate::lexer::{
-    StatementKind, classify_statement, creates_temporary_object, is_any_keyword, is_full_rollback,
-    split_statements, split_tokens, starts_with_keywords,
+    ParsedStatement, StatementKind, classify_statement, creates_temporary_object, is_any_keyword,
+    is_full_rollback, split_tokens, starts_with_keywords, unquote_name,
 };
 use crate::pragma::PragmaKind;
 
@@ -22,7 +25,7 @@ const SILENT_SETTINGS: [(&str, bool); 6] = [
 ];
 
 /// Returns the statements that `request` runs. SQL that was stored by id gives an empty one.
-fn list_statements(request: &StreamRequest) -> impl Iterator<Item = &str> {
+fn list_statements(request: &StreamRequest) -> impl Iterator<Item = ParsedStatement<'_>> {
     let (source, steps) = match request {
         StreamRequest::Execute { stmt } => (Some(&stmt.source), &[][..]),
         StreamRequest::Sequence(source) => (Some(source), &[][..]),
@@ -33,15 +36,15 @@ fn list_statements(request: &StreamRequest) -> impl Iterator<Item = &str> {
         .into_iter()
         .chain(steps.iter().map(|step| &step.stmt.source));
     sources.flat_map(|source| {
-        let statements = split_statements(source.sql.as_deref().unwrap_or_default());
-        statements.chain(source.sql.is_none().then_some(""))
+        let statements = source.sql.iter().flat_map(SqlText::iter_statements);
+        statements.chain(source.sql.is_none().then(|| ParsedStatement::new("")))
     })
 }
 
-fn get_pragma_argument(statement: &str) -> &str {
+fn get_pragma_argument(statement: &str) -> Cow<'_, str> {
     let mut tokens = split_tokens(statement).skip_while(|token| !matches!(*token, "=" | "("));
     let value = tokens.find(|token| !matches!(*token, "=" | "(" | "+"));
-    (value.unwrap_or_default()).trim_matches(['"', '\'', '`', '[', ']'])
+    unquote_name(value.unwrap_or_default())
 }
 
 /// Parses the argument of a pragma as SQLite parses a boolean.
@@ -68,16 +71,19 @@ pub struct DiscardedState {
 pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState> {
     let mut discarded: Vec<(&str, usize, &str)> = Vec::new();
     for (index, request) in requests.iter().enumerate() {
-        for statement in list_statements(request) {
-            match classify_statement(statement) {
+        for ParsedStatement {
+            sql: statement,
+            kind,
+            ..
+        } in list_statements(request)
+        {
+            match kind {
                 StatementKind::Pragma {
                     name,
                     kind: PragmaKind::Setting,
                 } => {
                     let mut settings = SILENT_SETTINGS.iter();
-                    if let Some(&(name, default)) =
-                        settings.find(|(setting, _)| name.eq_ignore_ascii_case(setting))
-                    {
+                    if let Some(&(name, default)) = settings.find(|(setting, _)| name == *setting) {
                         discarded.retain(|(earlier_name, ..)| *earlier_name != name);
                         if parse_flag(statement) != default {
                             discarded.push((name, index, statement));
@@ -129,12 +135,12 @@ pub fn find_lone_auto_vacuum(requests: &[StreamRequest]) -> Option<(usize, bool)
         .flat_map(|(index, request)| list_statements(request).map(move |sql| (index, sql)));
     let (index, sql) = statements.next()?;
     let is_auto_vacuum = matches!(
-        classify_statement(sql),
-        StatementKind::Pragma { name, kind: PragmaKind::Write } if name.eq_ignore_ascii_case("auto_vacuum")
+        sql.kind,
+        StatementKind::Pragma { name, kind: PragmaKind::Write } if name == "auto_vacuum"
     );
     (is_auto_vacuum && statements.next().is_none()).then(|| {
         let modes = ["1", "2", "full", "incremental"];
-        (index, is_any_keyword(get_pragma_argument(sql), &modes))
+        (index, is_any_keyword(&get_pragma_argument(sql.sql), &modes))
     })
 }
 
@@ -146,11 +152,15 @@ pub fn answer_rollback(request: &StreamRequest) -> Option<StreamResponse> {
             is_readonly: true,
             ..DescribeResult::default()
         };
-        return is_full_rollback(source.sql.as_deref()?)
-            .then_some(StreamResponse::Describe { result });
+        return (source
+            .sql
+            .as_ref()?
+            .get_first_statement()
+            .is_full_rollback())
+        .then_some(StreamResponse::Describe { result });
     }
     let mut statements = list_statements(request);
-    if !is_full_rollback(statements.next()?) || statements.next().is_some() {
+    if !statements.next()?.is_full_rollback() || statements.next().is_some() {
         return None;
     }
     let result = StmtResult::default();
@@ -196,25 +206,23 @@ pub fn make_transaction_atomic(batch: &mut Batch) -> bool {
 /// ROLLBACK that runs unless that succeeds, and if a statement of it ends that transaction early.
 /// The statements after that one would autocommit.
 pub(crate) fn check_wrapped_batch(batch: &Batch, stored_sql: &StoredSql) -> Result<(), Error> {
-    let get_sql = |index: usize| {
-        let sql = stored_sql.resolve(&batch.steps[index].stmt.source);
-        split_statements(sql.unwrap_or_default())
-            .next()
-            .unwrap_or_default()
+    let get_statement = |index: usize| match stored_sql.resolve(&batch.steps[index].stmt.source) {
+        Ok(sql) => sql.get_first_statement(),
+        Err(_) => ParsedStatement::new(""),
     };
     let is_wrapper_commit = |&index: &usize| {
         matches!(&batch.steps[index + 1].condition,
             Some(BatchCond::Not { cond }) if **cond == BatchCond::Ok { step: index })
-            && starts_with_keywords(get_sql(index), &["COMMIT"])
-            && is_full_rollback(get_sql(index + 1))
+            && starts_with_keywords(get_statement(index).sql, &["COMMIT"])
+            && get_statement(index + 1).is_full_rollback()
     };
     let Some(commit_index) = (0..batch.steps.len().saturating_sub(1)).find(is_wrapper_commit)
     else {
         return Ok(());
     };
-    let is_begin = |index| classify_statement(get_sql(index)).is_begin();
+    let is_begin = |index| get_statement(index).kind.is_begin();
     let ends_early = |&index: &usize| {
-        classify_statement(get_sql(index)) == StatementKind::End
+        get_statement(index).kind == StatementKind::End
             && depends_on_step(batch.steps[index + 1].condition.as_ref(), index)
             && !is_begin(index + 1)
     };
@@ -224,7 +232,7 @@ pub(crate) fn check_wrapped_batch(batch: &Batch, stored_sql: &StoredSql) -> Resu
             format!(
                 "the batch was not run, because step {index} would end its transaction before the \
                  batch's own COMMIT; remove {:?}",
-                get_sql(index).trim()
+                get_statement(index).sql.trim()
             ),
         )),
         None => Ok(()),

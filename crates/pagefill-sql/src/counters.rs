@@ -11,7 +11,7 @@ use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
-use crate::lexer::{StatementKind, classify_statement};
+use crate::lexer::{ParsedStatement, StatementKind};
 use crate::sandbox::Sandbox;
 use crate::statement::Executor;
 
@@ -231,7 +231,7 @@ impl Executor {
     /// gives the connection the stream's count, or one that stands for an unset count, and calls `run` again.
     pub fn run_with_exact_changes<T>(
         &mut self,
-        kind: StatementKind<'_>,
+        kind: StatementKind,
         mut run: impl FnMut(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
         if kind != StatementKind::RowWrite || self.sandbox.lock().should_stop.is_some() {
@@ -273,11 +273,11 @@ impl Executor {
         }
     }
 
-    /// Records that `sql` has started and then failed with `error`. SQLite then sets the count of a row
+    /// Records that `statement` has started and then failed with `error`. SQLite then sets the count of a row
     /// write, unless it did not compile again after a schema change.
-    pub fn record_failed_run(&self, sql: &str, error: &Error) {
-        if classify_statement(sql) == StatementKind::RowWrite
-            && (error.code != "SQLITE_ERROR" || self.connection.prepare(sql).is_ok())
+    pub fn record_failed_run(&self, statement: ParsedStatement<'_>, error: &Error) {
+        if statement.kind == StatementKind::RowWrite
+            && (error.code != "SQLITE_ERROR" || self.connection.prepare(statement.sql).is_ok())
         {
             self.counter_offsets.lock().has_row_write = true;
         }

@@ -8,10 +8,10 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
-use pagefill_hrana::{BatchCond, SqlSource, StreamRequest};
+use pagefill_hrana::{BatchCond, SqlSource, SqlText, StreamRequest};
 
 use crate::StoredSql;
-use crate::lexer::{StatementKind, classify_statement, split_statements, split_tokens};
+use crate::lexer::{ParsedStatement, StatementKind, split_tokens, unquote_name};
 
 /// Deeper savepoints are not tracked, which bounds the search for a name.
 const MAX_SAVEPOINT_DEPTH: usize = 256;
@@ -27,15 +27,15 @@ pub enum Boundary {
 }
 
 impl Boundary {
-    fn parse(statement: &str) -> Option<Self> {
+    fn parse(statement: ParsedStatement<'_>) -> Option<Self> {
         let hash_name = || {
-            let name = split_tokens(statement).last().unwrap_or_default();
+            let name = split_tokens(statement.sql).last().unwrap_or_default();
             let mut hasher = DefaultHasher::new();
-            (name.trim_matches(['"', '\'', '`', '[', ']']).bytes())
+            (unquote_name(name).bytes())
                 .for_each(|byte| hasher.write_u8(byte.to_ascii_lowercase()));
             hasher.finish()
         };
-        match classify_statement(statement) {
+        match statement.kind {
             kind if kind.is_begin() => Some(Self::Begin),
             StatementKind::End => Some(Self::End),
             StatementKind::Savepoint => Some(Self::Savepoint(hash_name())),
@@ -50,14 +50,22 @@ impl Boundary {
     }
 }
 
+fn iter_boundaries<'a>(
+    source: &'a SqlSource,
+    stored_sql: &'a StoredSql,
+) -> impl Iterator<Item = Boundary> {
+    (stored_sql.resolve(source).into_iter())
+        .flat_map(SqlText::iter_statements)
+        .filter_map(Boundary::parse)
+}
+
 /// Returns the boundaries of `request` in order. A batch step that only handles an error, such as a
 /// ROLLBACK after a failed step, does not end the transaction that the client expects.
 pub(crate) fn list_boundaries(request: &StreamRequest, stored_sql: &StoredSql) -> Vec<Boundary> {
     let mut boundaries = Vec::new();
     let mut add_source = |source: &SqlSource, is_expected: bool| {
-        let statements = split_statements(stored_sql.resolve(source).unwrap_or_default());
         boundaries.extend(
-            (statements.filter_map(Boundary::parse))
+            iter_boundaries(source, stored_sql)
                 .filter(|boundary| is_expected || boundary.may_open_transaction()),
         )
     };
@@ -68,9 +76,7 @@ pub(crate) fn list_boundaries(request: &StreamRequest, stored_sql: &StoredSql) -
             let mut outcomes = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
                 let may_open_transaction = || {
-                    let sql = stored_sql.resolve(&step.stmt.source).unwrap_or_default();
-                    split_statements(sql)
-                        .filter_map(Boundary::parse)
+                    iter_boundaries(&step.stmt.source, stored_sql)
                         .any(Boundary::may_open_transaction)
                 };
                 // Only a step that opens a transaction is expected to run in autocommit mode.

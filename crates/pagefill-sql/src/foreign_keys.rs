@@ -21,9 +21,9 @@ use rusqlite::ffi;
 
 use self::drop_table::DroppedParents;
 use self::key::{ForeignKey, list_foreign_keys};
-use crate::alter_column::{list_tokens, unquote_name};
 use crate::lexer::{
-    StatementKind, is_any_keyword, is_full_rollback, split_tokens, starts_with_keywords,
+    ParsedStatement, StatementKind, is_any_keyword, list_tokens, split_tokens,
+    starts_with_keywords, unquote_name,
 };
 use crate::statement::Executor;
 
@@ -201,17 +201,18 @@ impl Executor {
         Ok(())
     }
 
-    /// Must precede every statement. If `sql` may commit, returns the error for a violation that
+    /// Must precede every statement. If `statement` may commit, returns the error for a violation that
     /// SQLite's count may have lost, or else corrects the count.
     pub fn find_lost_violation(
         &mut self,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
     ) -> Result<Option<Error>, Error> {
+        let ParsedStatement { sql, kind, .. } = statement;
         if self.connection.is_autocommit() && self.uncounted_keys.take().is_some() {
             self.sandbox.lock().table_writes = TableWrites::default();
         }
-        if !matches!(kind, StatementKind::Read | StatementKind::RowWrite) && !is_full_rollback(sql)
+        if !matches!(kind, StatementKind::Read | StatementKind::RowWrite)
+            && !statement.is_full_rollback()
         {
             self.resolve_updates()?;
         }
@@ -243,7 +244,7 @@ impl Executor {
             }
         }
         let may_commit = match kind {
-            StatementKind::End => !is_full_rollback(sql),
+            StatementKind::End => !statement.is_full_rollback(),
             StatementKind::Release => !self.transaction.has_begin,
             _ => false,
         };

@@ -1,9 +1,9 @@
 //! Predicts the effect of a pipeline from its text, for routing.
 
-use pagefill_hrana::{Batch, BatchCond, SqlSource, StreamRequest};
+use pagefill_hrana::{Batch, BatchCond, BatchStep, SqlSource, StreamRequest};
 
 use crate::StoredSql;
-use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::lexer::StatementKind;
 use crate::pragma::PragmaKind;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +66,7 @@ pub fn may_commit(requests: &[StreamRequest], has_baton: bool) -> bool {
         Intent::ReadOnly => {
             let mut has_end = false;
             StoredSql::default().visit_statements(requests, |sql, _| {
-                has_end |= (split_statements(sql).map(classify_statement))
+                has_end |= (sql.iter_statements().map(|statement| statement.kind))
                     .any(|kind| matches!(kind, StatementKind::End | StatementKind::Release));
             });
             has_end
@@ -79,7 +79,7 @@ pub fn has_write_statement(requests: &[StreamRequest], stored_sql: &StoredSql) -
     let mut has_write = false;
     stored_sql.visit_statements(requests, |sql, _| {
         has_write = has_write
-            || (split_statements(sql).map(classify_statement))
+            || (sql.iter_statements().map(|statement| statement.kind))
                 .any(|kind| kind.is_write() || kind == StatementKind::BeginWrite);
     });
     has_write
@@ -90,7 +90,7 @@ pub fn may_read_after_commit(requests: &[StreamRequest]) -> bool {
     let (mut is_in_transaction, mut has_written, mut has_later_read) = (false, false, false);
     let (mut has_begin, mut has_committed) = (false, false);
     StoredSql::default().visit_statements(requests, |sql, _| {
-        for kind in split_statements(sql).map(classify_statement) {
+        for kind in sql.iter_statements().map(|statement| statement.kind) {
             match kind {
                 _ if kind.is_begin() => (is_in_transaction, has_begin) = (true, true),
                 StatementKind::Savepoint => is_in_transaction = true,
@@ -124,8 +124,11 @@ impl Classifier {
         let cond = Box::new(BatchCond::Ok {
             step: batch.steps.len() - 2,
         });
-        self.stored_sql.resolve(&commit.stmt.source) == Ok("COMMIT")
-            && self.stored_sql.resolve(&rollback.stmt.source) == Ok("ROLLBACK")
+        let has_text = |step: &BatchStep, text: &str| {
+            (self.stored_sql.resolve(&step.stmt.source)).is_ok_and(|sql| **sql == *text)
+        };
+        has_text(commit, "COMMIT")
+            && has_text(rollback, "ROLLBACK")
             && rollback.condition == Some(BatchCond::Not { cond })
     }
 
@@ -137,8 +140,8 @@ impl Classifier {
             self.needs_state = true;
             return;
         };
-        for statement in split_statements(sql) {
-            match classify_statement(statement) {
+        for statement in sql.iter_statements() {
+            match statement.kind {
                 kind if kind.is_write() || kind == StatementKind::BeginWrite => {
                     self.has_write = true
                 }

@@ -5,43 +5,31 @@
 
 use std::borrow::Cow;
 
-use crate::alter_column::{list_tokens, unquote_name};
-use crate::lexer::{StatementKind, is_any_keyword, starts_with_keywords};
+use crate::lexer::{
+    ParsedStatement, StatementKind, Token, is_any_keyword, locate_tokens, starts_with_keywords,
+    unquote_name,
+};
 
 /// Puts in backticks each double-quoted name that is a whole result column of RETURNING, or of a
 /// SELECT with a FROM clause. Subqueries stay, as their text can be the name of a column.
-pub(crate) fn requote_result_columns<'a>(sql: &'a str, kind: StatementKind<'_>) -> Cow<'a, str> {
-    let is_query = matches!(kind, StatementKind::Read | StatementKind::RowWrite)
-        || starts_with_keywords(sql, &["CREATE", "TABLE"]);
-    if !is_query || !sql.contains('"') {
+pub(crate) fn requote_result_columns(statement: ParsedStatement<'_>) -> Cow<'_, str> {
+    let sql = statement.sql;
+    let is_query = || {
+        matches!(
+            statement.kind,
+            StatementKind::Read | StatementKind::RowWrite
+        ) || starts_with_keywords(sql, &["CREATE", "TABLE"])
+    };
+    if !statement.has_double_quotes() || !is_query() {
         return sql.into();
     }
-    let mut tokens = list_tokens(sql);
-    tokens.retain(|token| token.depth == 0);
-    let is_at = |index: usize, keywords: &[&str]| {
-        (tokens.get(index)).is_some_and(|token| is_any_keyword(token.text, keywords))
-    };
-    // `list` holds the candidates of the result list that has begun and not ended.
-    let (mut names, mut list, mut is_returning) = (Vec::new(), None::<Vec<_>>, false);
-    for (index, token) in tokens.iter().enumerate() {
-        let previous = index.wrapping_sub(1);
-        if is_at(index, &["SELECT", "RETURNING"]) {
-            (list, is_returning) = (Some(Vec::new()), is_at(index, &["RETURNING"]));
-        } else if is_at(index, &["FROM"]) && !is_at(previous, &["DISTINCT"]) {
-            names.extend(list.take().into_iter().flatten());
-        } else if let Some(list) = &mut list
-            && token.text.starts_with('"')
-            && token.text.matches('"').count().is_multiple_of(2)
-            && is_at(previous, &["SELECT", "DISTINCT", "ALL", "RETURNING", ","])
-            && (index + 1 == tokens.len() || is_at(index + 1, &[",", "FROM"]))
-        {
-            list.push(token);
-        }
-    }
-    names.extend(list.filter(|_| is_returning).into_iter().flatten());
-    let (mut text, mut copied_length) = (String::new(), 0);
-    for name in names {
-        let escaped_name = unquote_name(name.text).replace('`', "``");
+    let (mut text, mut copied_length) = (String::with_capacity(sql.len()), 0);
+    for name in list_result_names(sql) {
+        let name_text = unquote_name(name.text);
+        let escaped_name = match name_text.contains('`') {
+            true => name_text.replace('`', "``").into(),
+            false => name_text,
+        };
         text.extend([
             &sql[copied_length..name.range.start],
             "`",
@@ -50,8 +38,33 @@ pub(crate) fn requote_result_columns<'a>(sql: &'a str, kind: StatementKind<'_>) 
         ]);
         copied_length = name.range.end;
     }
-    match copied_length {
-        0 => sql.into(),
-        _ => (text + &sql[copied_length..]).into(),
+    (text + &sql[copied_length..]).into()
+}
+
+fn list_result_names(sql: &str) -> Vec<Token<'_>> {
+    let mut tokens = locate_tokens(sql)
+        .filter(|token| token.depth == 0)
+        .peekable();
+    // `list_start` is the index of the first candidate of the result list that has begun and not ended.
+    let (mut names, mut list_start, mut is_returning, mut previous) = (Vec::new(), None, false, "");
+    while let Some(token) = tokens.next() {
+        let text = token.text;
+        if is_any_keyword(text, &["SELECT", "RETURNING"]) {
+            let start = *list_start.get_or_insert(names.len());
+            names.truncate(start);
+            is_returning = is_any_keyword(text, &["RETURNING"]);
+        } else if is_any_keyword(text, &["FROM"]) && !is_any_keyword(previous, &["DISTINCT"]) {
+            list_start = None;
+        } else if list_start.is_some()
+            && text.starts_with('"')
+            && is_any_keyword(previous, &["SELECT", "DISTINCT", "ALL", "RETURNING", ","])
+            && (tokens.peek()).is_none_or(|next| is_any_keyword(next.text, &[",", "FROM"]))
+            && (text.bytes().filter(|byte| *byte == b'"').count()).is_multiple_of(2)
+        {
+            names.push(token);
+        }
+        previous = text;
     }
+    names.truncate(list_start.filter(|_| !is_returning).unwrap_or(usize::MAX));
+    names
 }

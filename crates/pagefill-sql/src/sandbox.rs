@@ -196,7 +196,7 @@ impl Sandbox {
     fn authorize_pragma(&mut self, name: &str, value: Option<&str>, is_temporary: bool) -> c_int {
         // No pragma is cached, not even that of a table-valued function, so this sees every run.
         self.depends_on_allocation |= reads_allocation(name);
-        match (classify_pragma(name, value.is_some()), self.activity) {
+        match (classify_pragma(name, value.is_some()).1, self.activity) {
             (PragmaKind::Read, _) => {}
             (PragmaKind::Denied, _) => {
                 return self.deny(format!("PRAGMA {name} is not allowed in this form"));

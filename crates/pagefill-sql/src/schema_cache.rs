@@ -10,16 +10,9 @@
 use pagefill_hrana::Error;
 use rusqlite::{StatementStatus, TransactionState};
 
-use crate::lexer::{is_any_keyword, split_tokens};
+use crate::lexer::ParsedStatement;
 use crate::statement::Executor;
 use crate::table::quote_name;
-
-const CHECK_NAMES: [&str; 4] = [
-    "integrity_check",
-    "pragma_integrity_check",
-    "pragma_quick_check",
-    "quick_check",
-];
 
 /// The committed schema, as the database file sees it without opening a snapshot for SQLite.
 pub trait SchemaSource: Send {
@@ -29,16 +22,10 @@ pub trait SchemaSource: Send {
     fn unpin_version(&mut self);
 }
 
-pub(crate) fn has_integrity_check(sql: &str) -> bool {
-    let unquote = |token| str::trim_matches(token, ['"', '\'', '`', '[', ']']);
-    split_tokens(sql).any(|token| is_any_keyword(unquote(token), &CHECK_NAMES))
-}
-
 impl Executor {
     /// Returns whether `query` is in a transaction and names no table or view, so must pin no schema.
-    pub fn can_skip_refresh(&self, query: &str) -> bool {
-        !self.connection.is_autocommit()
-            && !split_tokens(query).any(|token| is_any_keyword(token, &["EXPLAIN", "FROM", "IN"]))
+    pub fn can_skip_refresh(&self, query: ParsedStatement<'_>) -> bool {
+        !self.connection.is_autocommit() && !query.may_use_schema()
     }
 
     /// Like [`Self::refresh_schema`], but opens no snapshot while the schema is unchanged. In a

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use pagefill_hrana::{
-    Batch, BatchCond, BatchResult, Changes, Col, CommitState, CursorEntry, Error, SqlSource, Stmt,
-    StmtResult, StreamRequest, StreamResponse, StreamResult, Value,
+    Batch, BatchCond, BatchResult, Changes, Col, CommitState, CursorEntry, Error, SqlSource,
+    SqlText, Stmt, StmtResult, StreamRequest, StreamResponse, StreamResult, Value,
 };
 use parking_lot::Mutex;
 use rusqlite::Connection;
@@ -19,7 +19,7 @@ use self::close::Position;
 use crate::client_patterns::check_wrapped_batch;
 use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::expected_transaction::evaluate_condition;
-use crate::lexer::{StatementKind, classify_statement, is_full_rollback, split_statements};
+use crate::lexer::{ParsedStatement, StatementKind};
 use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::{
     Access, ClientProfile, Counters, FileFailure, Limits, OverdueCause, SchemaSource, StoredSql,
@@ -108,9 +108,8 @@ impl Session {
         executor.sandbox.lock().should_stop = Some(should_stop.clone());
         let mut has_written = false;
         stored.visit_statements(requests, |sql, stmt| {
-            for statement in split_statements(sql).take_while(|_| !should_stop()) {
-                let kind = classify_statement(statement);
-                match kind {
+            for statement in sql.iter_statements().take_while(|_| !should_stop()) {
+                match statement.kind {
                     StatementKind::Read => {}
                     StatementKind::RowWrite | StatementKind::SchemaWrite => {
                         if !std::mem::replace(&mut has_written, true) {
@@ -125,7 +124,7 @@ impl Session {
                     }
                     _ => continue,
                 }
-                let _ = executor.execute_statement(statement, kind, stmt, None);
+                let _ = executor.execute_statement(statement, stmt, None);
             }
         });
         if has_written && !executor.connection.is_autocommit() && !should_stop() {
@@ -261,7 +260,7 @@ impl Session {
             },
             StreamRequest::Sequence(source) => {
                 self.run_source(source, |session, sql| {
-                    split_statements(sql).try_for_each(|statement| {
+                    sql.iter_statements().try_for_each(|statement| {
                         (session.run_statement(statement, &Stmt::default(), None)).map(drop)
                     })
                 })?;
@@ -307,12 +306,11 @@ impl Session {
     fn run_source<T>(
         &mut self,
         source: &SqlSource,
-        run: impl FnOnce(&mut Self, &str) -> Result<T, Error>,
+        run: impl FnOnce(&mut Self, &SqlText) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let stored_sql = self.stored_sql.clone();
-        let sql = stored_sql.resolve(source);
+        let sql = self.stored_sql.resolve(source).cloned();
         let sql = sql.inspect_err(|error| self.executor.record_failure(None, error))?;
-        run(self, sql)
+        run(self, &sql)
     }
 
     /// `space` is an error if earlier results have used up the limit, which they can do without any
@@ -325,13 +323,13 @@ impl Session {
     ) -> Result<Changes, Error> {
         self.run_source(&stmt.source, |session, sql| {
             let statement = match (get_single_statement(sql), space) {
-                (Ok(statement), Err(error)) if !is_full_rollback(statement) => Err(error),
+                (Ok(statement), Err(error)) if !statement.is_full_rollback() => Err(error),
                 (statement, _) => statement,
             };
             let statement = statement.inspect_err(|error| {
                 session
                     .executor
-                    .record_failure(Some(get_first_kind(sql)), error)
+                    .record_failure(Some(sql.get_first_statement().kind), error)
             })?;
             session.run_statement(statement, stmt, Some(sink))
         })
@@ -339,19 +337,19 @@ impl Session {
 
     fn run_statement(
         &mut self,
-        sql: &str,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Changes, Error> {
-        let result = self.executor.run_statement(sql, stmt, sink);
+        let result = self.executor.run_statement(statement, stmt, sink);
         if !self.is_in_transaction() {
             self.uncommitted_writes.clear();
             if let Err(error) = &result {
-                (self.executor).record_failure(Some(classify_statement(sql)), error);
+                (self.executor).record_failure(Some(statement.kind), error);
             }
         } else if result.is_ok()
             && self.uncommitted_writes.last() != Some(&self.position)
-            && classify_statement(sql).is_write()
+            && statement.kind.is_write()
         {
             self.uncommitted_writes.push(self.position);
         }
@@ -435,7 +433,7 @@ impl Session {
                 Err(mut error) => {
                     // A client that stops at the first RETURNING row would never see the error.
                     let sql = session.stored_sql.resolve(&stmt.source);
-                    if sql.is_ok_and(|sql| get_first_kind(sql).is_write()) {
+                    if sql.is_ok_and(|sql| sql.get_first_statement().kind.is_write()) {
                         writer.discard_from(step_offset);
                     }
                     if writer.check_space(error.message.len()).is_err() {
@@ -459,10 +457,6 @@ impl Session {
         self.spool = (!chunk.is_last).then_some(spool);
         Ok(StreamResponse::CursorChunk(chunk))
     }
-}
-
-fn get_first_kind(sql: &str) -> StatementKind<'_> {
-    classify_statement(split_statements(sql).next().unwrap_or_default())
 }
 
 /// Checks that `condition` refers only to steps before `step_index`.

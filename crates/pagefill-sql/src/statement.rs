@@ -1,5 +1,6 @@
 //! Runs single statements inside the sandbox.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -7,26 +8,23 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use pagefill_hrana::{Changes, Col, DescribeParam, DescribeResult, Error, Stmt, Value};
+use pagefill_hrana::{Changes, Col, DescribeParam, DescribeResult, Error, SqlText, Stmt, Value};
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::{Connection, Row, Statement, StatementStatus};
 
 use crate::allocation_guard::{HeapReserveScope, Refusal, guard_allocations};
-use crate::alter_column::{AlterColumn, list_tokens, unquote_name};
+use crate::alter_column::AlterColumn;
 use crate::arguments::bind_arguments;
 use crate::columns::get_columns;
 use crate::counters::CounterOffsets;
 use crate::dump::DumpStatement;
 use crate::foreign_keys::UncountedKeys;
-use crate::lexer::{
-    StatementKind, classify_statement, is_delete, is_full_rollback, may_free_memory,
-    split_statements,
-};
+use crate::lexer::{ParsedStatement, StatementKind, list_tokens, unquote_name};
 use crate::pragma::PragmaKind;
 use crate::quoted_names::requote_result_columns;
 use crate::sandbox::{Activity, Sandbox};
-use crate::schema_cache::{SchemaSource, has_integrity_check};
+use crate::schema_cache::SchemaSource;
 use crate::temporary_file::take_temporary_file_error;
 use crate::transaction::{RequestState, TransactionState};
 use crate::{Access, ClientProfile, FileFailure, Limits};
@@ -116,32 +114,37 @@ impl Executor {
         })
     }
 
-    /// Runs `sql`, a single statement of `kind`, in whatever transaction the connection has.
+    /// Runs `statement` in whatever transaction the connection has.
     pub fn execute_statement(
         &mut self,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
-        let _reserve = HeapReserveScope::enter(may_free_memory(sql, kind));
+        let kind = statement.kind;
+        let may_free_memory = statement.is_drop()
+            || matches!(
+                kind,
+                StatementKind::End | StatementKind::Release | StatementKind::RollbackTo
+            );
+        let _reserve = HeapReserveScope::enter(may_free_memory);
         self.run_with_exact_changes(kind, |executor| {
-            executor.execute_once(sql, kind, stmt, sink.as_deref_mut())
+            executor.execute_once(statement, stmt, sink.as_deref_mut())
         })
     }
 
     pub fn execute_once(
         &mut self,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
-        let lost_violation = self.find_lost_violation(sql, kind)?;
+        let ParsedStatement { sql, kind, .. } = statement;
+        let lost_violation = self.find_lost_violation(statement)?;
         if let (Some(error), StatementKind::End) = (&lost_violation, kind) {
             return Err(error.clone());
         }
-        if (kind.is_write() || kind == StatementKind::Other) && !is_delete(sql) {
+        if (kind.is_write() || kind == StatementKind::Other) && !statement.is_delete() {
             self.has_only_deletes.store(false, Relaxed);
         } else if self.connection.is_autocommit() {
             self.has_only_deletes.store(true, Relaxed);
@@ -159,21 +162,21 @@ impl Executor {
                 .for_each(|sink| sink.set_columns(Vec::new()));
             return Ok(Changes::default());
         }
-        if kind == StatementKind::SchemaWrite && self.is_checked_drop(sql)? {
-            return self.drop_table(sql, stmt, sink);
+        if self.is_checked_drop(statement)? {
+            return self.drop_table(statement, stmt, sink);
         }
-        self.run_in_sandbox(sql, kind, stmt, sink, lost_violation)
+        self.run_in_sandbox(statement, stmt, sink, lost_violation)
     }
 
-    /// Gives `sql` to SQLite. With a `lost_violation`, a commit fails with that error.
+    /// Gives `statement` to SQLite. With a `lost_violation`, a commit fails with that error.
     pub fn run_in_sandbox(
         &mut self,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
         lost_violation: Option<Error>,
     ) -> Result<Changes, Error> {
+        let ParsedStatement { sql, kind, .. } = statement;
         self.start_activity(match kind {
             StatementKind::Pragma { .. } => Activity::Pragma,
             StatementKind::Vacuum => Activity::Vacuum,
@@ -182,7 +185,7 @@ impl Executor {
         });
         // Only the outermost RELEASE commits, and only the commit hook knows which that is.
         self.sandbox.lock().is_commit_denied |= lost_violation.is_some();
-        let is_rollback = kind == StatementKind::End && is_full_rollback(sql);
+        let is_rollback = statement.is_full_rollback();
         if is_rollback {
             self.sandbox.lock().was_in_transaction = false;
         }
@@ -196,12 +199,12 @@ impl Executor {
         self.sandbox.lock().depends_on_allocation |= kind.is_write();
         let result = self.run_guarded(|| {
             let replaces_like = matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
-                if name.eq_ignore_ascii_case("case_sensitive_like"));
+                if name == "case_sensitive_like");
             if replaces_like {
                 self.close_blob_handles()?;
             }
-            let result =
-                self.run_on_current_schema(&self.rewrite_statement(sql, kind), kind, stmt, sink);
+            let sql = self.rewrite_statement(statement);
+            let result = self.run_on_current_schema(statement.with_sql(&sql), stmt, sink);
             // SQLite applies this pragma while it prepares it, so also if the statement fails.
             if replaces_like {
                 self.replace_built_in_like()?;
@@ -231,32 +234,28 @@ impl Executor {
         })
     }
 
-    fn rewrite_statement<'a>(
-        &self,
-        sql: &'a str,
-        kind: StatementKind<'_>,
-    ) -> std::borrow::Cow<'a, str> {
-        match kind {
+    fn rewrite_statement<'a>(&self, statement: ParsedStatement<'a>) -> Cow<'a, str> {
+        match statement.kind {
             StatementKind::BeginReadOnly => "BEGIN".into(),
             StatementKind::Pragma {
                 name,
                 kind: PragmaKind::Ignored,
             } => format!("PRAGMA {name}").into(),
-            _ if self.profile == ClientProfile::Native => sql.into(),
-            _ => requote_result_columns(sql, kind),
+            _ if self.profile == ClientProfile::Native => statement.sql.into(),
+            _ => requote_result_columns(statement),
         }
     }
 
     fn run_on_current_schema(
         &self,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
+        let kind = statement.kind;
         let needs_refresh = match kind {
             _ if self.sandbox.lock().should_stop.is_some() => false,
-            StatementKind::Read => !self.can_skip_refresh(sql),
+            StatementKind::Read => !self.can_skip_refresh(statement),
             StatementKind::SchemaWrite => true,
             // Inside the transaction, a refresh would fix its snapshot.
             StatementKind::Begin | StatementKind::Savepoint => self.connection.is_autocommit(),
@@ -274,9 +273,9 @@ impl Executor {
             self.enable_pattern_indexes()?;
             self.replace_full_text_functions()?;
         }
-        let run = || self.prepare_and_step(sql, kind, stmt, sink);
+        let run = || self.prepare_and_step(statement, stmt, sink);
         let is_query = !kind.is_write() && !kind.is_transaction_control();
-        match needs_refresh && is_query && has_integrity_check(sql) {
+        match needs_refresh && is_query && statement.has_integrity_check() {
             true => self.run_integrity_check(run),
             false => run(),
         }
@@ -284,18 +283,23 @@ impl Executor {
 
     fn prepare_and_step(
         &self,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
+        let ParsedStatement { sql, kind, .. } = statement;
         if let (StatementKind::Pragma { name, .. }, Some(get_version)) =
             (kind, &self.get_data_version)
-            && name.eq_ignore_ascii_case("data_version")
+            && name == "data_version"
         {
             self.refresh_schema()?;
             let sql = format!("SELECT {} AS data_version", get_version());
-            self.step_statement(&mut self.connection.prepare(&sql)?, &sql, stmt, sink)
+            self.step_statement(
+                &mut self.connection.prepare(&sql)?,
+                statement.with_sql(&sql),
+                stmt,
+                sink,
+            )
         } else if sql.len() > MAX_CACHED_SQL_BYTES
             // VACUUM commits without the commit hook. A new program of it is too short to reach a
             // progress callback after that, but a cached one accumulates its steps.
@@ -304,16 +308,16 @@ impl Executor {
             // clears the pragma does not expire it.
             || self.sandbox.lock().has_set_deferral
         {
-            let mut statement = self.prepare_with_retry(|| self.connection.prepare(sql))?;
-            self.step_statement(&mut statement, sql, stmt, sink)
+            let mut program = self.prepare_with_retry(|| self.connection.prepare(sql))?;
+            self.step_statement(&mut program, statement, stmt, sink)
         } else {
-            let mut statement = self.prepare_with_retry(|| self.connection.prepare_cached(sql))?;
-            let is_new = statement.get_status(StatementStatus::Run) == 0;
-            let result = self.step_statement(&mut statement, sql, stmt, sink);
-            if (statement.reset_status(StatementStatus::RePrepare) > 0 || is_new)
-                && statement.get_status(StatementStatus::MemUsed) > MAX_CACHED_PROGRAM_BYTES
+            let mut program = self.prepare_with_retry(|| self.connection.prepare_cached(sql))?;
+            let is_new = program.get_status(StatementStatus::Run) == 0;
+            let result = self.step_statement(&mut program, statement, stmt, sink);
+            if (program.reset_status(StatementStatus::RePrepare) > 0 || is_new)
+                && program.get_status(StatementStatus::MemUsed) > MAX_CACHED_PROGRAM_BYTES
             {
-                statement.discard();
+                program.discard();
             }
             result
         }
@@ -370,21 +374,21 @@ impl Executor {
 
     fn step_statement(
         &self,
-        statement: &mut Statement<'_>,
-        sql: &str,
+        program: &mut Statement<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<(), Error> {
         let (mut returned_row_count, change_count) = (0, self.connection.total_changes());
-        let run_count = statement.get_status(StatementStatus::Run);
-        let result = self.step_rows(statement, sql, stmt, sink, &mut returned_row_count);
+        let run_count = program.get_status(StatementStatus::Run);
+        let result = self.step_rows(program, statement, stmt, sink, &mut returned_row_count);
         if let Err(error) = &result
-            && statement.get_status(StatementStatus::Run) != run_count
+            && program.get_status(StatementStatus::Run) != run_count
         {
-            self.record_failed_run(sql, error);
+            self.record_failed_run(statement, error);
         }
         // A scan takes no step to reach its first row.
-        let step_count = statement.reset_status(StatementStatus::FullscanStep) as u32;
+        let step_count = program.reset_status(StatementStatus::FullscanStep) as u32;
         let scanned_row_count = u64::from(step_count) + u64::from(step_count > 0);
         let mut counts = self.row_counts.get();
         counts.read_row_count += scanned_row_count.max(returned_row_count);
@@ -395,22 +399,22 @@ impl Executor {
 
     fn step_rows(
         &self,
-        statement: &mut Statement<'_>,
-        sql: &str,
+        program: &mut Statement<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
         returned_row_count: &mut u64,
     ) -> Result<(), Error> {
-        let is_write = !statement.readonly()
-            && statement.is_explain() == 0
+        let is_write = !program.readonly()
+            && program.is_explain() == 0
             // SQLite counts even a query of the journal mode as a write.
-            && !matches!(classify_statement(sql), StatementKind::Pragma { name, .. }
-                if name.eq_ignore_ascii_case("journal_mode"));
+            && !matches!(statement.kind, StatementKind::Pragma { name, .. }
+                if name == "journal_mode");
         if is_write {
             self.check_write_access()?;
         }
-        bind_arguments(statement, stmt)?;
-        let mut rows = statement.raw_query();
+        bind_arguments(program, stmt)?;
+        let mut rows = program.raw_query();
         let Some(sink) = sink else {
             while rows.next()?.is_some() {
                 *returned_row_count += 1;
@@ -426,7 +430,7 @@ impl Executor {
                 self.check_file_failure()?;
                 self.check_rollback()?;
                 if !std::mem::replace(&mut has_columns, true) {
-                    sink.set_columns(get_columns(&self.connection, row.as_ref(), sql));
+                    sink.set_columns(get_columns(&self.connection, row.as_ref(), statement.sql));
                 }
                 if stmt.want_rows == Some(false) {
                     Ok(())
@@ -449,22 +453,25 @@ impl Executor {
         }
         drop(rows);
         if !has_columns {
-            sink.set_columns(get_columns(&self.connection, statement, sql));
+            sink.set_columns(get_columns(&self.connection, program, statement.sql));
         }
         Ok(())
     }
 
-    pub fn describe_statement(&self, sql: &str) -> Result<DescribeResult, Error> {
-        let kind = classify_statement(sql);
+    pub fn describe_statement(
+        &self,
+        statement: ParsedStatement<'_>,
+    ) -> Result<DescribeResult, Error> {
+        let ParsedStatement { sql, kind, .. } = statement;
         if AlterColumn::parse(sql).is_some() {
             return Ok(DescribeResult::default());
         }
         self.run_activity(Activity::Describe, || {
             // Preparing alone does not notice that another connection has changed the schema.
-            if kind != StatementKind::Read || !self.can_skip_refresh(sql) {
+            if kind != StatementKind::Read || !self.can_skip_refresh(statement) {
                 self.refresh_changed_schema()?;
             }
-            let sql = self.rewrite_statement(sql, kind);
+            let sql = self.rewrite_statement(statement);
             let statement = self.prepare_with_retry(|| self.connection.prepare(&sql))?;
             let describe_parameter = |index| DescribeParam {
                 name: statement.parameter_name(index).map(str::to_owned),
@@ -667,8 +674,8 @@ fn inserts_into(sql: &str, table: &str) -> bool {
 }
 
 /// Returns the only statement of `sql`.
-pub(crate) fn get_single_statement(sql: &str) -> Result<&str, Error> {
-    let mut statements = split_statements(sql);
+pub(crate) fn get_single_statement(sql: &SqlText) -> Result<ParsedStatement<'_>, Error> {
+    let mut statements = sql.iter_statements();
     match (statements.next(), statements.next()) {
         (Some(statement), None) => Ok(statement),
         (None, _) => Err(Error::new(

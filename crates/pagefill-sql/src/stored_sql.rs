@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
-use pagefill_hrana::{Error, SqlSource, Stmt, StreamRequest};
+use pagefill_hrana::{Error, SqlSource, SqlText, Stmt, StreamRequest};
 
 const MAX_TEXT_COUNT: usize = 1000;
 const MAX_TOTAL_BYTES: usize = 32 << 20;
@@ -9,7 +9,7 @@ const MAX_TOTAL_BYTES: usize = 32 << 20;
 /// SQL texts stored by a client. Clones share their memory until one is modified.
 #[derive(Clone, Debug, Default)]
 pub struct StoredSql {
-    texts: Arc<HashMap<i32, Arc<str>>>,
+    texts: Arc<HashMap<i32, SqlText>>,
     total_bytes: usize,
 }
 
@@ -18,7 +18,7 @@ impl StoredSql {
         self.texts.is_empty()
     }
 
-    pub fn insert(&mut self, sql_id: i32, sql: &str) -> Result<(), Error> {
+    pub fn insert(&mut self, sql_id: i32, sql: &SqlText) -> Result<(), Error> {
         if self.texts.contains_key(&sql_id) {
             return Err(Error::new(
                 "SQL_ID_IN_USE",
@@ -32,7 +32,7 @@ impl StoredSql {
             return Err(Error::new("SQL_STORE_TOO_MANY", message));
         }
         self.total_bytes += sql.len();
-        Arc::make_mut(&mut self.texts).insert(sql_id, sql.into());
+        Arc::make_mut(&mut self.texts).insert(sql_id, sql.clone());
         Ok(())
     }
 
@@ -43,10 +43,10 @@ impl StoredSql {
     }
 
     /// Returns the text that `source` contains or refers to.
-    pub fn resolve<'a>(&'a self, source: &'a SqlSource) -> Result<&'a str, Error> {
+    pub fn resolve<'a>(&'a self, source: &'a SqlSource) -> Result<&'a SqlText, Error> {
         match (&source.sql, source.sql_id) {
             (Some(sql), None) => Ok(sql),
-            (None, Some(sql_id)) => self.texts.get(&sql_id).map(|sql| &**sql).ok_or_else(|| {
+            (None, Some(sql_id)) => self.texts.get(&sql_id).ok_or_else(|| {
                 Error::new("SQL_ID_NOT_FOUND", format!("sql_id {sql_id} is not stored"))
             }),
             _ => Err(Error::new(
@@ -60,7 +60,7 @@ impl StoredSql {
     pub fn visit_statements<'a>(
         &self,
         requests: &'a [StreamRequest],
-        mut visit: impl FnMut(&str, &'a Stmt),
+        mut visit: impl FnMut(&SqlText, &'a Stmt),
     ) {
         static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
         let mut stored_sql = self.clone();
@@ -91,7 +91,7 @@ impl StoredSql {
             match request {
                 StreamRequest::StoreSql { .. } | StreamRequest::CloseSql { .. } => {}
                 StreamRequest::Describe(source) => {
-                    byte_count += stored_sql.resolve(source).map_or(0, str::len)
+                    byte_count += stored_sql.resolve(source).map_or(0, |sql| sql.len())
                 }
                 _ => (stored_sql).visit_statements(std::slice::from_ref(request), |sql, _| {
                     byte_count += sql.len()

@@ -3,10 +3,7 @@
 use pagefill_hrana::StreamRequest;
 
 use crate::expected_transaction::list_boundaries;
-use crate::lexer::{
-    StatementKind, classify_statement, creates_temporary_object, split_statements,
-    starts_with_keywords,
-};
+use crate::lexer::{ParsedStatement, StatementKind, creates_temporary_object};
 use crate::pragma::PragmaKind;
 use crate::{Boundary, StoredSql};
 
@@ -28,7 +25,8 @@ impl StreamEffects {
             ..Self::default()
         };
         StoredSql::default().visit_statements(std::slice::from_ref(request), |sql, _| {
-            split_statements(sql).for_each(|statement| effects.add_statement(statement))
+            sql.iter_statements()
+                .for_each(|statement| effects.add_statement(statement))
         });
         effects
     }
@@ -37,17 +35,16 @@ impl StreamEffects {
         (self.boundaries.iter()).any(|boundary| boundary.may_open_transaction())
     }
 
-    fn add_statement(&mut self, statement: &str) {
-        self.starts_with_begin |=
-            self.statement_count == 0 && starts_with_keywords(statement, &["BEGIN"]);
+    fn add_statement(&mut self, statement: ParsedStatement<'_>) {
+        self.starts_with_begin |= self.statement_count == 0 && statement.kind.is_begin();
         self.statement_count += 1;
-        self.may_modify_connection |= match classify_statement(statement) {
+        self.may_modify_connection |= match statement.kind {
             // SQLite resets this pragma at the end of each transaction.
             StatementKind::Pragma {
                 name,
                 kind: PragmaKind::Setting,
-            } => !name.eq_ignore_ascii_case("defer_foreign_keys"),
-            StatementKind::SchemaWrite => creates_temporary_object(statement),
+            } => name != "defer_foreign_keys",
+            StatementKind::SchemaWrite => creates_temporary_object(statement.sql),
             _ => false,
         };
     }

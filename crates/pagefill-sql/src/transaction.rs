@@ -9,9 +9,7 @@ use std::time::Instant;
 use pagefill_hrana::{Changes, Error, Stmt};
 use rusqlite::TransactionState as LockState;
 
-use crate::lexer::{
-    StatementKind, classify_statement, has_rollback_clause, is_any_keyword, is_full_rollback,
-};
+use crate::lexer::{ParsedStatement, StatementKind, classify_statement, is_any_keyword};
 use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
 use crate::statement::{Executor, RowSink};
@@ -63,8 +61,8 @@ impl Default for RequestState {
 }
 
 /// Returns whether `kind` is a setting under which a statement of `read_log` could have another result.
-fn may_change_earlier_reads(kind: StatementKind<'_>, read_log: &ReadLog) -> bool {
-    let is_setting = |kind: StatementKind<'_>| {
+fn may_change_earlier_reads(kind: StatementKind, read_log: &ReadLog) -> bool {
+    let is_setting = |kind: StatementKind| {
         matches!(
             kind,
             StatementKind::Pragma {
@@ -90,17 +88,17 @@ impl Executor {
         !self.connection.is_autocommit() || self.transaction.abort_error.is_some()
     }
 
-    /// Runs `sql`, a single statement of a client, with the arguments of `stmt`.
+    /// Runs a client's `statement` with the arguments of `stmt`.
     pub fn run_statement(
         &mut self,
-        sql: &str,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
-        let kind = classify_statement(sql);
+        let kind = statement.kind;
         self.enforce_transaction_timeout();
         match self.transaction.abort_error.clone() {
-            Some(_) if is_full_rollback(sql) => {
+            Some(_) if statement.is_full_rollback() => {
                 self.roll_back()?;
                 // A cursor's step must begin before it ends.
                 sink.into_iter()
@@ -127,8 +125,8 @@ impl Executor {
         }
         let result =
             self.run_in_transaction(|executor| match executor.transaction.read_log.take() {
-                Some(read_log) => executor.run_with_read_log(read_log, sql, kind, stmt, sink),
-                None => executor.execute_statement(sql, kind, stmt, sink),
+                Some(read_log) => executor.run_with_read_log(read_log, statement, stmt, sink),
+                None => executor.execute_statement(statement, stmt, sink),
             });
         match &result {
             Ok(_) => self.transaction.is_read_only |= kind == StatementKind::BeginReadOnly,
@@ -139,7 +137,8 @@ impl Executor {
                 match self.profile {
                     ClientProfile::Native if is_own_rollback => self.roll_back()?,
                     _ => {
-                        self.transaction.accepts_begin = is_own_rollback && has_rollback_clause(sql)
+                        self.transaction.accepts_begin =
+                            is_own_rollback && statement.has_rollback_clause()
                     }
                 }
             }
@@ -193,7 +192,7 @@ impl Executor {
 
     /// Refuses the request's later writes if a statement of `kind`, which failed with `error`, was to
     /// open a transaction. `kind` is `None` if the text is unknown.
-    pub fn record_failure(&mut self, kind: Option<StatementKind<'_>>, error: &Error) {
+    pub fn record_failure(&mut self, kind: Option<StatementKind>, error: &Error) {
         let cause = match kind {
             _ if self.is_in_transaction() || self.request.begin_error.is_some() => return,
             Some(kind) if kind.is_begin() || kind == StatementKind::Savepoint => "BEGIN failed",
@@ -205,7 +204,7 @@ impl Executor {
     }
 
     /// Checks that the request may start a statement of `kind` outside a transaction.
-    fn check_request(&mut self, kind: StatementKind<'_>) -> Result<(), Error> {
+    fn check_request(&mut self, kind: StatementKind) -> Result<(), Error> {
         // A request holds the write lock from its first write to its end, as a transaction does.
         let timeout = self.limits.transaction_timeout;
         if self.request.started_at.elapsed() > timeout {
@@ -229,15 +228,15 @@ impl Executor {
     fn run_with_read_log(
         &mut self,
         read_log: ReadLog,
-        sql: &str,
-        kind: StatementKind<'_>,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
+        let kind = statement.kind;
         let first_step = self.sandbox.lock().pacer.step_count;
         let mut hasher = sink.as_deref_mut().map(ResultHasher::new);
         let hashing_sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
-        let result = match self.execute_statement(sql, kind, stmt, hashing_sink) {
+        let result = match self.execute_statement(statement, stmt, hashing_sink) {
             Err(error) if self.is_snapshot_stale.take() => {
                 let counters = self.get_counters();
                 if let Err(cause) = self.repeat_reads(read_log, error) {
@@ -245,7 +244,7 @@ impl Executor {
                     self.roll_back_connection()?;
                     return Err(cause);
                 }
-                return self.execute_statement(sql, kind, stmt, sink);
+                return self.execute_statement(statement, stmt, sink);
             }
             result => result,
         };
@@ -269,7 +268,7 @@ impl Executor {
             _ if !is_repeatable => None,
             // A lock timeout reveals nothing of the snapshot.
             Err(error) if error.code == "SQLITE_BUSY" => Some(read_log),
-            _ => read_log.append(sql, stmt, hasher.as_ref(), &result, step_count),
+            _ => read_log.append(statement.sql, stmt, hasher.as_ref(), &result, step_count),
         };
         result
     }
@@ -283,9 +282,9 @@ impl Executor {
             self.restore_deferral()?;
         }
         for read in read_log.reads {
-            let (kind, mut hasher) = (classify_statement(&read.sql), ResultHasher::default());
+            let mut hasher = ResultHasher::default();
             let sink = read.result_hash.map(|_| &mut hasher as &mut dyn RowSink);
-            let outcome = self.execute_statement(&read.sql, kind, &read.stmt, sink);
+            let outcome = self.execute_statement(ParsedStatement::new(&read.sql), &read.stmt, sink);
             let is_same = outcome == read.outcome
                 && (read.result_hash).is_none_or(|hash| hash == hasher.get_hash())
                 && !self.connection.is_autocommit();

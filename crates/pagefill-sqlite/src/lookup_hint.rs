@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagefill_format::{PageNumber, hint::Fingerprint};
-use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult, Value};
+use pagefill_hrana::{SqlText, Stmt, StreamRequest, StreamResponse, StreamResult, Value};
 use pagefill_sql::{Access, Intent, Session};
 use pagefill_volume::Volume;
 
@@ -36,11 +36,11 @@ pub(crate) struct JoinKey {
 }
 
 /// Returns each statement of `workload` with its SQL text.
-fn list_statements(workload: &Workload) -> Vec<(String, &Stmt)> {
+fn list_statements(workload: &Workload) -> Vec<(SqlText, &Stmt)> {
     let mut statements = Vec::new();
     (workload.stored_sql).visit_statements(&workload.requests, |sql, stmt| {
         if statements.len() < MAX_STATEMENT_COUNT && sql.len() <= MAX_SQL_BYTES {
-            statements.push((sql.to_owned(), stmt));
+            statements.push((sql.clone(), stmt));
         }
     });
     statements

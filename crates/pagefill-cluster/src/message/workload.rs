@@ -89,7 +89,7 @@ fn estimate_request_bytes(request: &StreamRequest) -> usize {
         let values = (stmt.args.iter()).chain(stmt.named_args.iter().map(|arg| &arg.value));
         let value_bytes: u64 = values.map(|value| value.estimate_bytes()).sum();
         STATEMENT_OVERHEAD_BYTES
-            + stmt.source.sql.as_ref().map_or(0, String::len)
+            + stmt.source.sql.as_deref().map_or(0, str::len)
             + value_bytes as usize
     };
     match request {
@@ -100,7 +100,7 @@ fn estimate_request_bytes(request: &StreamRequest) -> usize {
             .map(|step| estimate_stmt_bytes(&step.stmt)))
         .sum(),
         StreamRequest::Sequence(source) | StreamRequest::Describe(source) => {
-            STATEMENT_OVERHEAD_BYTES + source.sql.as_ref().map_or(0, String::len)
+            STATEMENT_OVERHEAD_BYTES + source.sql.as_deref().map_or(0, str::len)
         }
         StreamRequest::StoreSql { sql, .. } => STATEMENT_OVERHEAD_BYTES + sql.len(),
         _ => STATEMENT_OVERHEAD_BYTES,
@@ -324,7 +324,10 @@ mod tests {
     #[tokio::test]
     async fn stored_sql_counts_once_for_each_reference() {
         let sql = format!("SELECT 1 -- {}", "x".repeat(1 << 20));
-        let store = StreamRequest::StoreSql { sql_id: 1, sql };
+        let store = StreamRequest::StoreSql {
+            sql_id: 1,
+            sql: sql.into(),
+        };
         let mut stored_sql = StoredSql::default();
         stored_sql.apply_request(&store);
         for (reference_count, is_accepted) in [(255, true), (256, false)] {
@@ -352,7 +355,10 @@ mod tests {
         runtime.spawn_blocking(move || receiver.recv());
         let _context = runtime.enter();
         let sql = format!("SELECT 1 -- {}", "x".repeat(10_000));
-        let store = StreamRequest::StoreSql { sql_id: 1, sql };
+        let store = StreamRequest::StoreSql {
+            sql_id: 1,
+            sql: sql.into(),
+        };
         for (reference_count, is_inline) in [(2, true), (100, false)] {
             let requests = [vec![store.clone()], create_references(reference_count)].concat();
             let result = futures::FutureExt::now_or_never(parse_requests(requests));

@@ -1,7 +1,6 @@
 //! The module and the arguments of a `CREATE VIRTUAL TABLE` statement.
 
-use crate::alter_column::{Token, list_tokens, unquote_name};
-use crate::lexer::is_any_keyword;
+use crate::lexer::{Token, is_any_keyword, list_tokens, unquote_name};
 
 /// FTS5 takes the first of these that begins with an option's name.
 const FTS5_OPTIONS: [&str; 10] = [

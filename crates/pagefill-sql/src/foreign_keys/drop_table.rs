@@ -14,8 +14,7 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ffi};
 
 use super::key::{ForeignKey, list_foreign_keys};
-use crate::alter_column::{list_tokens, unquote_name};
-use crate::lexer::{StatementKind, starts_with_keywords};
+use crate::lexer::{ParsedStatement, list_tokens, starts_with_keywords, unquote_name};
 use crate::statement::{Executor, RowSink};
 
 /// Bounds a transaction's memory. Further missing parents fail the commit, as new ones do.
@@ -94,40 +93,40 @@ impl DroppedParents {
 }
 
 impl Executor {
-    /// Returns whether `sql` is a DROP TABLE whose effect foreign keys would change.
-    pub fn is_checked_drop(&self, sql: &str) -> rusqlite::Result<bool> {
-        Ok(starts_with_keywords(sql, &["DROP", "TABLE"])
+    /// Returns whether `statement` is a DROP TABLE whose effect foreign keys would change.
+    pub fn is_checked_drop(&self, statement: ParsedStatement<'_>) -> rusqlite::Result<bool> {
+        Ok(statement.is_drop()
+            && starts_with_keywords(statement.sql, &["DROP", "TABLE"])
             && self.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?)
     }
 
-    /// Runs `sql`, for which [`Self::is_checked_drop`] holds.
+    /// Runs `statement`, for which [`Self::is_checked_drop`] holds.
     pub fn drop_table(
         &mut self,
-        sql: &str,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
         if !self.connection.is_autocommit() {
-            return self.drop_table_in_transaction(sql, stmt, sink);
+            return self.drop_table_in_transaction(statement, stmt, sink);
         }
         let no_arguments = Stmt::default();
         match self.run_in_sandbox(
-            "BEGIN IMMEDIATE",
-            StatementKind::BeginWrite,
+            ParsedStatement::new("BEGIN IMMEDIATE"),
             &no_arguments,
             None,
             None,
         ) {
             // The statement cannot write either, but succeeds if it has nothing to drop.
             Err(error) if error.code == "SQLITE_READONLY" => {
-                return self.run_in_sandbox(sql, StatementKind::SchemaWrite, stmt, sink, None);
+                return self.run_in_sandbox(statement, stmt, sink, None);
             }
             result => result?,
         };
         let result = self
-            .drop_table_in_transaction(sql, stmt, sink)
+            .drop_table_in_transaction(statement, stmt, sink)
             .and_then(|changes| {
-                self.execute_once("COMMIT", StatementKind::End, &no_arguments, None)?;
+                self.execute_once(ParsedStatement::new("COMMIT"), &no_arguments, None)?;
                 Ok(changes)
             });
         if result.is_err() {
@@ -138,18 +137,18 @@ impl Executor {
 
     fn drop_table_in_transaction(
         &mut self,
-        sql: &str,
+        statement: ParsedStatement<'_>,
         stmt: &Stmt,
         sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
-        let name = list_tokens(sql)
+        let name = list_tokens(statement.sql)
             .last()
             .map(|token| unquote_name(token.text));
         let has_implicit_delete =
             self.prepare_drop(&name.unwrap_or_default().to_ascii_lowercase())?;
         let counters = self.get_counters();
         (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, has_implicit_delete)?;
-        let result = self.run_in_sandbox(sql, StatementKind::SchemaWrite, stmt, sink, None);
+        let result = self.run_in_sandbox(statement, stmt, sink, None);
         // This sets a flag, and fails only for an unknown option.
         _ = (self.connection).set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true);
         self.set_counters(counters);

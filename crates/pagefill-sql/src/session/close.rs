@@ -4,7 +4,7 @@ use pagefill_hrana::{Error, StreamRequest, StreamResponse, StreamResult};
 
 use super::Session;
 use crate::expected_transaction::list_boundaries;
-use crate::lexer::{StatementKind, classify_statement, split_statements};
+use crate::lexer::StatementKind;
 use crate::{ExpectedTransaction, find_lone_auto_vacuum};
 
 /// The index of a request, and for a batch that of the step.
@@ -59,7 +59,7 @@ impl Session {
     fn is_last_boundary_end(&self, requests: &[StreamRequest]) -> bool {
         let mut is_end = false;
         self.stored_sql.visit_statements(requests, |sql, _| {
-            for kind in split_statements(sql).map(classify_statement) {
+            for kind in sql.iter_statements().map(|statement| statement.kind) {
                 match kind {
                     StatementKind::End => is_end = true,
                     _ if kind.is_begin() || kind == StatementKind::Savepoint => is_end = false,

@@ -25,7 +25,7 @@ fn speculation_runs_every_statement_and_leaves_no_effect() {
     let mut session = Session::new(connection, Limits::default(), Box::new(|| None)).unwrap();
     let count_query = "SELECT observe(count(*)) FROM t NOT INDEXED";
     let mut stored_sql = StoredSql::default();
-    stored_sql.insert(1, count_query).unwrap();
+    stored_sql.insert(1, &count_query.into()).unwrap();
     let batch = create_batch(&[
         "INSERT INTO t VALUES (3, 'invalid')",
         "COMMIT",

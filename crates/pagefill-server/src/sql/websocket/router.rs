@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use pagefill_hrana::{Batch, Error, SqlSource, Stmt, StreamRequest};
+use pagefill_hrana::{Batch, Error, SqlSource, SqlText, Stmt, StreamRequest};
 use pagefill_sql::StoredSql;
 use serde::Deserialize;
 use tokio::sync::mpsc;
@@ -47,7 +47,7 @@ pub(super) enum Request {
     },
     StoreSql {
         sql_id: i32,
-        sql: String,
+        sql: SqlText,
     },
     CloseSql {
         sql_id: i32,
@@ -227,7 +227,7 @@ impl Router {
                     );
                     return Err(Error::new("REQUEST_TOO_LARGE", message));
                 }
-                *source = sql.into();
+                (source.sql, source.sql_id) = (Some(sql.clone()), None);
             }
             Ok(())
         };
