@@ -56,7 +56,9 @@ def wait_until_ready(url: str) -> None:
 class Cluster:
     """A store and three servers on loopback, which `stack` kills when it closes."""
 
-    def __init__(self, binary: str, directory: Path, stack: ExitStack, serve_flags: str) -> None:
+    def __init__(
+        self, binary: str, directory: Path, stack: ExitStack, serve_flags: str, stand_in_flags: str
+    ) -> None:
         self.binary, self.directory, self.stack = binary, directory, stack
         self.key_file = str(directory / "key")
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -66,9 +68,9 @@ class Cluster:
         store_address, *addresses = allocate_addresses(7, stack)
         self.store_url = f"http://{store_address}"
         self.store_flags = f"--store s3://clients --store-endpoint {self.store_url}"
-        self.addresses = dict(zip(NODE_IDS, addresses[:3]))
-        self.peer_addresses = dict(zip(NODE_IDS, addresses[3:]))
-        self.start_process("store", f"store --listen {store_address} --dir store")
+        self.addresses = dict(zip(NODE_IDS, addresses[:3], strict=True))
+        self.peer_addresses = dict(zip(NODE_IDS, addresses[3:], strict=True))
+        self.start_process("store", f"store --listen {store_address} --dir store {stand_in_flags}")
         wait_until_ready(f"{self.store_url}/_stats")
         for node_id in NODE_IDS:
             self.start_server(node_id, serve_flags)
@@ -138,11 +140,15 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(binary: str, serve_flags: str = "") -> Iterator[Cluster]:
+def start_cluster(
+    binary: str, serve_flags: str = "", stand_in_flags: str = ""
+) -> Iterator[Cluster]:
     """Runs a cluster in a temporary directory, and prints its logs after an exception."""
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         try:
-            yield Cluster(str(Path(binary).resolve()), Path(directory), stack, serve_flags)
+            yield Cluster(
+                str(Path(binary).resolve()), Path(directory), stack, serve_flags, stand_in_flags
+            )
         except Exception:
             for log_path in sorted(Path(directory).glob("*.log")):
                 print(f"--- {log_path.name}\n{log_path.read_text()[-4000:]}", file=sys.stderr)

@@ -27,13 +27,16 @@ class TenantTestCase(unittest.TestCase):
     """Runs the binary that the variable PAGEFILL_BINARY names."""
 
     serve_flags = ""
+    stand_in_flags = ""
     cluster: Cluster
     tenant_count = 0
 
     @classmethod
     def setUpClass(cls) -> None:
         binary = os.environ["PAGEFILL_BINARY"]
-        cls.cluster = cls.enterClassContext(start_cluster(binary, cls.serve_flags))
+        cls.cluster = cls.enterClassContext(
+            start_cluster(binary, cls.serve_flags, cls.stand_in_flags)
+        )
 
     def create_tenant(self, script: str = "", edit: Callable[[bytes], bytes] = bytes) -> None:
         """Imports the database that `script` creates, after `edit` has changed its file."""

@@ -5,11 +5,7 @@ import io
 import json
 import sqlite3
 import time
-import urllib.error
-import urllib.request
-from contextlib import suppress
-from email.message import Message
-from http.client import RemoteDisconnected
+from contextlib import ExitStack, suppress
 from itertools import product
 from typing import Any
 from unittest import mock
@@ -18,6 +14,7 @@ import django
 from django.apps import apps
 from django.conf import settings
 from django.core.management import call_command
+from django.core.management.color import no_style
 from django.db import (
     DatabaseError,
     IntegrityError,
@@ -31,6 +28,8 @@ from django.db.models import functions
 from django.db.utils import ConnectionHandler
 from django.utils import timezone
 
+from cluster import allocate_addresses
+from fault_proxy import REFUSE_REQUEST, FaultProxy, create_refusal, lose_response
 from tenant_case import TenantTestCase
 
 settings.configure(INSTALLED_APPS=["django.contrib.contenttypes", "django.contrib.auth"])
@@ -55,7 +54,9 @@ class DjangoTestCase(TenantTestCase):
 
     def setUp(self) -> None:
         self.create_tenant()
-        self.open_database(ENGINE="pagefill_django", NAME=self.get_url(), AUTH_TOKEN=self.token)
+        self.proxy = self.enterContext(FaultProxy(self.address))
+        url = f"http://{self.proxy.address}/t/{self.tenant}/"
+        self.open_database(ENGINE="pagefill_django", NAME=url, AUTH_TOKEN=self.token)
 
     def open_database(self, **database: str) -> None:
         connections["default"] = ConnectionHandler({"default": database})["default"]
@@ -107,22 +108,12 @@ class BackendTest(DjangoTestCase):
         self.assertEqual(self.query_rows("SELECT id FROM auth_group ORDER BY id"), [(2,), (3,)])
         self.assertEqual(apps.get_model("auth.Group").objects.count(), 2)
 
-    def fail_response(self, keyword: str, error: BaseException) -> Any:
-        """Returns a patch that raises `error` after the server has run a `keyword` statement."""
-        open_url = urllib.request.urlopen
-
-        def lose_response(request: Any, timeout: float) -> Any:
-            response = open_url(request, timeout=timeout)
-            if keyword.encode() not in request.data:
-                return response
-            response.close()
-            raise error
-
-        return mock.patch("urllib.request.urlopen", lose_response)
+    def fail_response(self, keyword: str) -> Any:
+        return self.proxy.fail_requests(keyword, lose_response)
 
     def test_writes_after_a_lost_response_are_stored(self) -> None:
         with (
-            self.fail_response("COMMIT", RemoteDisconnected("EOF")),
+            self.fail_response("COMMIT"),
             self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
             transaction.atomic(),
         ):
@@ -140,7 +131,7 @@ class BackendTest(DjangoTestCase):
         ):
             cursor.execute(begin)
             self.add_amount("a", 1)
-            with self.fail_response(commit, RemoteDisconnected("EOF")):
+            with self.fail_response("RELEASE" if "RELEASE" in commit else "COMMIT"):
                 self.assertRaisesRegex(OperationalError, "UNKNOWN", cursor.execute, commit)
             self.assertRaisesRegex(OperationalError, "UNKNOWN", transaction.commit)
             self.assertRaisesRegex(OperationalError, "UNKNOWN", self.add_amount, "b", 1)
@@ -149,14 +140,14 @@ class BackendTest(DjangoTestCase):
 
     def test_unanswered_release_of_an_inner_block_aborts_the_transaction(self) -> None:
         with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
-            failure = self.fail_response("RELEASE", RemoteDisconnected("EOF"))
+            failure = self.fail_response("RELEASE")
             with failure, suppress(OperationalError), transaction.atomic():
                 Account.objects.count()
 
     def test_interrupted_end_of_a_block_keeps_its_exception(self) -> None:
         hook = mock.Mock()
         for keyword in "COMMIT", "ROLLBACK":
-            failure = self.fail_response(keyword, KeyboardInterrupt())
+            failure = self.proxy.interrupt_request(keyword)
             with failure, self.assertRaises(KeyboardInterrupt), transaction.atomic():
                 self.add_amount("a", 1)
                 transaction.on_commit(hook)
@@ -172,7 +163,7 @@ class BackendTest(DjangoTestCase):
     def test_autocommit_turns_on_after_a_failed_commit(self) -> None:
         transaction.set_autocommit(False)
         self.add_amount("a", 1)
-        with self.fail_response("COMMIT", RemoteDisconnected("EOF")):
+        with self.fail_response("COMMIT"):
             self.assertRaisesRegex(OperationalError, "UNKNOWN", transaction.commit)
         transaction.set_autocommit(True)
         self.add_amount("b", 1)
@@ -184,7 +175,7 @@ class BackendTest(DjangoTestCase):
             self.add_amount("a", 1)
             if code == "TRANSACTION_ABORTED":
                 self.fail_request(502, b"")
-            with self.fail_response("COMMIT", RemoteDisconnected("EOF")):
+            with self.fail_response("COMMIT"):
                 self.assertRaisesRegex(OperationalError, code, transaction.set_autocommit, True)
             self.assertTrue(transaction.get_autocommit())
             self.add_amount("b", 1)
@@ -226,13 +217,64 @@ class BackendTest(DjangoTestCase):
         self.assertRaises(sqlite3.ProgrammingError, connection.commit)
 
     def fail_request(self, status: int, body: bytes) -> str:
-        error = urllib.error.HTTPError("", status, "", Message(), io.BytesIO(body))
         with (
-            mock.patch("urllib.request.urlopen", side_effect=error),
+            self.proxy.fail_requests("UPDATE", create_refusal(status, body)),
             self.assertRaises(OperationalError) as caught,
         ):
             self.add_amount("a", 1)
         return str(caught.exception)
+
+    def lose_stream(self) -> None:
+        """The baton in a lost response is the only one that continues a stream with state."""
+        with self.fail_response("COUNT"):
+            self.assertRaises(OperationalError, Account.objects.count)
+
+    def test_refused_connection_has_a_known_outcome(self) -> None:
+        (address,) = allocate_addresses(1, self.enterContext(ExitStack()))
+        connections["default"].close()
+        connections["default"].settings_dict["NAME"] = f"http://{address}/t/acme/"
+        self.assertRaisesRegex(OperationalError, "^UNAVAILABLE", self.add_amount, "a", 1)
+
+    def test_requests_share_a_socket_and_connecting_sends_none(self) -> None:
+        socket_count, request_count = self.proxy.socket_count, len(self.proxy.request_bodies)
+        for _ in range(10):
+            connections["default"].close()
+            self.assertEqual(Account.objects.count(), 2)
+        bodies = self.proxy.request_bodies[request_count:]
+        # The first `close()` ends the stream of the schema editor's pragmas.
+        self.assertLessEqual(len(bodies), 11, bodies)
+        self.assertEqual(self.proxy.socket_count, socket_count)
+
+    def test_failed_immediate_begin_leaves_autocommit_on(self) -> None:
+        connections["default"].transaction_mode = "IMMEDIATE"
+        with self.proxy.fail_requests("BEGIN", REFUSE_REQUEST), self.assertRaises(OperationalError):
+            self.transfer_around_duplicate()
+        self.add_amount("b", 1)
+        self.assert_balances(100, 101)
+
+    def test_rollback_undoes_a_block_that_ran_with_autocommit_off(self) -> None:
+        transaction.set_autocommit(False)
+        self.transfer_around_duplicate()
+        transaction.rollback()
+        self.assert_balances(100, 100)
+
+    def test_cascading_flush_finds_dependent_tables(self) -> None:
+        connection = connections["default"]
+        connection.cursor().execute("CREATE TABLE card (account_id REFERENCES AUTH_ACCOUNT)")
+        connection.cursor().execute("CREATE TABLE charge (card_id REFERENCES card)")
+        connection.cursor().execute("CREATE TABLE other (value)")
+        statements = connection.ops.sql_flush(no_style(), ["auth_account"], allow_cascade=True)
+        tables = ["auth_account", "card", "charge"]
+        self.assertEqual(sorted(statements), [f'DELETE FROM "{table}";' for table in tables])
+
+    def test_executemany_takes_both_kinds_of_placeholder(self) -> None:
+        cursor = connections["default"].cursor()
+        sql = "UPDATE auth_account SET balance = {} %% 7 WHERE name = {}"
+        cursor.executemany(sql.format("%s", "%s"), iter([]))
+        cursor.executemany(sql.format("%s", "%s"), iter([(8, "a"), (9, "b")]))
+        self.assertEqual(cursor.rowcount, 2)
+        cursor.executemany(sql.format("%(value)s", "%(name)s"), [{"value": 10, "name": "b"}])
+        self.assert_balances(1, 3)
 
     def test_only_the_server_can_deny_that_a_request_ran(self) -> None:
         self.assertIn("OUTCOME_UNKNOWN", self.fail_request(502, b"<html>Bad Gateway</html>"))
@@ -245,12 +287,12 @@ class BackendTest(DjangoTestCase):
         connection.close()
         connection.settings_dict["OPTIONS"]["init_command"] = "PRAGMA foreign_keys = OFF"
         self.add_amount("a", 1)
-        self.fail_request(502, b"")
+        self.lose_stream()
         self.assertEqual(connection.cursor().execute("PRAGMA foreign_keys").fetchall(), [(0,)])
 
     def test_failed_request_does_not_disable_json(self) -> None:
         accounts = Account.objects.order_by("pk").values_list(functions.JSONObject(key="name"))
-        with self.fail_response("JSON", RemoteDisconnected("EOF")):
+        with self.fail_response("JSON"):
             self.assertRaises(DatabaseError, accounts.first)
         self.assertEqual(accounts.first(), ({"key": "a"},))
 
@@ -260,19 +302,20 @@ class BackendTest(DjangoTestCase):
             with self.subTest(keyword):
                 connection.close()
                 with (
-                    self.fail_response(keyword, RemoteDisconnected("EOF")),
-                    self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
+                    self.fail_response(keyword),
+                    self.assertRaisesRegex(OperationalError, "no response"),
                     connection.schema_editor(),
                 ):
-                    pass
+                    if keyword == "COMMIT":
+                        self.add_amount("a", 1)
                 self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
             Account.objects.update(sponsor_id=None)
 
     def test_failed_end_of_a_schema_change_rolls_it_back_and_leaves_atomic(self) -> None:
         connection = connections["default"]
         with (
-            self.fail_response("foreign_key_check", RemoteDisconnected("EOF")),
-            self.assertRaisesRegex(OperationalError, "OUTCOME_UNKNOWN"),
+            self.fail_response("foreign_key_check"),
+            self.assertRaisesRegex(OperationalError, "UNAVAILABLE"),
             connection.schema_editor(),
         ):
             pass
@@ -293,25 +336,27 @@ class BackendTest(DjangoTestCase):
         self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
 
     def test_refused_pragma_leaves_foreign_keys_on(self) -> None:
-        open_url = urllib.request.urlopen
-
-        def corrupt_pragma(request: Any, timeout: float) -> Any:
-            request.data = request.data.replace(b"= ON", b"= (")
-            return open_url(request, timeout=timeout)
-
         with (
-            mock.patch("urllib.request.urlopen", corrupt_pragma),
+            self.proxy.fail_requests(
+                "= ON", lambda body, send: send(body.replace(b"= ON", b"= ("))
+            ),
             self.assertRaisesRegex(OperationalError, "syntax"),
             connections["default"].constraint_checks_disabled(),
         ):
             self.assertEqual(Account.objects.update(sponsor_id=98), 2)
         self.assertRaises(IntegrityError, Account.objects.update, sponsor_id=99)
 
-    def test_connection_that_loses_a_later_setting_must_be_replaced(self) -> None:
+    def test_later_setting_outlasts_a_failed_request(self) -> None:
+        connections["default"].cursor().execute("PRAGMA query_only = ON")
+        self.lose_stream()
+        self.assertRaisesRegex(OperationalError, "readonly", self.add_amount, "a", 1)
+
+    def test_connection_that_loses_a_temporary_table_is_replaced(self) -> None:
         connection = connections["default"]
-        connection.cursor().execute("PRAGMA query_only = ON")
-        self.fail_request(502, b"")
-        self.assertRaisesRegex(OperationalError, "STREAM_EXPIRED", self.add_amount, "a", 1)
+        connection.cursor().execute("CREATE TEMP TABLE scratch (value)")
+        self.lose_stream()
+        self.assertRaisesRegex(OperationalError, "STATE_LOST", self.add_amount, "a", 1)
+        connection.close_at = None
         connection.close_if_unusable_or_obsolete()
         self.add_amount("b", 1)
         self.assert_balances(100, 101)
@@ -336,7 +381,9 @@ class BackendTest(DjangoTestCase):
             with self.subTest(sql):
                 connection.close()
                 connection.cursor().execute(sql)
-                self.fail_request(502, b"")
+                self.lose_stream()
+                with suppress(OperationalError):
+                    Account.objects.count()
                 self.assertEqual(connection.is_usable(), is_usable)
 
     def test_rollback_after_a_failed_request_releases_the_write_lock(self) -> None:
@@ -382,30 +429,15 @@ class BackendTest(DjangoTestCase):
             self.add_amount("b", 1)
         self.assert_balances(100, 101)
 
-    def test_marked_block_commits_nothing_whatever_the_result_of_its_probe(self) -> None:
-        open_url = urllib.request.urlopen
-
-        def fail_probe(error: BaseException | None) -> Any:
-            def send_request(request: Any, timeout: float) -> Any:
-                if error and b"SELECT 1" in request.data:
-                    raise error
-                request.data = request.data.replace(b"SELECT 1", b"SELECT missing")
-                return open_url(request, timeout=timeout)
-
-            return mock.patch("urllib.request.urlopen", send_request)
-
+    def test_marked_block_commits_nothing_and_reports_a_lost_transaction(self) -> None:
         def run_marked_block() -> None:
-            with transaction.atomic(), suppress(IntegrityError):
+            with transaction.atomic(), suppress(DatabaseError):
                 self.add_amount("a", 1)
                 Account.objects.create(name="b")
 
         run_marked_block()
-        with fail_probe(None):
+        with self.proxy.fail_requests("INSERT", REFUSE_REQUEST):
             self.assertRaisesRegex(OperationalError, "ABORTED", run_marked_block)
-        with fail_probe(RemoteDisconnected("EOF")):
-            self.assertRaisesRegex(OperationalError, "ABORTED", run_marked_block)
-        with fail_probe(KeyboardInterrupt()):
-            self.assertRaises(KeyboardInterrupt, run_marked_block)
         self.add_amount("b", 1)
         self.assert_balances(100, 101)
 

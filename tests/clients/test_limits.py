@@ -85,7 +85,10 @@ def check_cursor(cluster: Cluster, gateway: Gateway) -> None:
     )
     assert entry_counts["step_end"] == 13 and entry_counts["row"] > 4000, entry_counts
     assert entry_counts["RESPONSE_TOO_LARGE"] == 1, entry_counts
-    growth_mb = [peak - initial for peak, initial in zip(get_peak_resident_mb(cluster), initial_mb)]
+    growth_mb = [
+        peak - initial
+        for peak, initial in zip(get_peak_resident_mb(cluster), initial_mb, strict=True)
+    ]
     print(f"a cursor of 400 MiB raised the servers' peak memory by {growth_mb} MiB")
     assert max(growth_mb) < MAX_CURSOR_GROWTH_MB
 

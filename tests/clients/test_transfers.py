@@ -16,6 +16,7 @@ import json
 import os
 import random
 import subprocess
+import sys
 import threading
 import time
 from collections import Counter
@@ -27,16 +28,20 @@ from typing import Any
 import pytest
 
 from cluster import TIMEOUT_SECONDS, send_request
-from load_balancer import start_load_balancer
+from fault_proxy import FaultProxy, Response
 from tenant_case import SOURCE_DIRECTORY, TenantTestCase
 from transfer_history import ACCOUNT_COUNT, RETRYABLE_CODES, Read, Transfer, check_history
 
 NODE = ["node", "--import", "tsx", "transfers.ts"]
 COMMANDS = {
+    "SQLAlchemy": [sys.executable, "../sqlalchemy_transfers.py"],
+    "async SQLAlchemy": [sys.executable, "../sqlalchemy_transfers.py", "async"],
+    "Django": [sys.executable, "../django_transfers.py"],
     "Knex": NODE,
     "MikroORM": [*NODE, "mikro-orm"],
     "Rust": [os.environ["RUST_TRANSFERS_BINARY"]],
 }
+MOMENTS = ["between writes", "during COMMIT", "before the response to COMMIT"]
 # Each account fills several pages, which a new owner must fetch.
 SCHEMA = f"""
     CREATE TABLE account (id INTEGER PRIMARY KEY, padding BLOB, balance INTEGER NOT NULL);
@@ -62,8 +67,9 @@ class Workload:
         self.max_sequence = 0
         self.is_stopped = False
         self.lock = threading.Lock()
-        # Each runs once, when its program has printed that word and waits for a line.
-        self.hooks: dict[tuple[str, str], Callable[[], None]] = {}
+        self.current_transfers: dict[str, Transfer] = {}
+        # Each runs once, while its program waits between two writes of a transaction.
+        self.hooks: dict[str, Callable[[], None]] = {}
 
     def run_program(self, name: str, process: subprocess.Popen[str]) -> None:
         def send_line(line: str) -> list[str]:
@@ -81,13 +87,14 @@ class Workload:
         source, target = self.random.sample(range(ACCOUNT_COUNT), 2)
         transfer_id, amount = next(self.transfer_ids), self.random.randrange(2, 10**6)
         transfer = Transfer(name, transfer_id, source, target, amount, self.max_sequence)
+        self.current_transfers[name] = transfer
         word, *values = send_line(f"transfer {transfer_id} {source} {target} {amount}")
         while word in ("debited", "credited"):
             if word == "debited":
                 transfer.source_balance, transfer.sequence = map(int, values)
+                self.hooks.pop(name, lambda: None)()
             else:
                 (transfer.credited_row_count,) = map(int, values)
-            self.hooks.pop((name, word), lambda: None)()
             word, *values = send_line("continue")
         transfer.outcome = values[0] if word == "error" else word
         if transfer.outcome == "committed":
@@ -115,6 +122,8 @@ class Workload:
 
 
 class TransferTestCase(TenantTestCase):
+    durability: str
+
     def wait_until(self, predicate: Callable[[], object]) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while not predicate():
@@ -135,14 +144,15 @@ class TransferTestCase(TenantTestCase):
         self.wait_until(lambda: get_committing_programs() == COMMANDS.keys())
 
     def start_programs(self) -> None:
-        """Each program has a load balancer that prefers another server, the owner included."""
+        """Each program has a proxy that prefers another server, the owner included."""
         addresses = list(self.cluster.addresses.values())
         executor = self.enterContext(ThreadPoolExecutor(len(COMMANDS)))
         self.futures: list[Future[None]] = []
+        self.proxies: dict[str, FaultProxy] = {}
         for name, command in COMMANDS.items():
             addresses = addresses[1:] + addresses[:1]
-            address = self.enterContext(start_load_balancer(addresses))
-            url = f"http://{address}/t/{self.tenant}/"
+            self.proxies[name] = self.enterContext(FaultProxy(*addresses))
+            url = f"http://{self.proxies[name].address}/t/{self.tenant}/"
             process = subprocess.Popen(
                 command,
                 cwd=SOURCE_DIRECTORY / "javascript",
@@ -155,45 +165,62 @@ class TransferTestCase(TenantTestCase):
             self.addCleanup(process.kill)
             self.futures.append(executor.submit(self.workload.run_program, name, process))
 
-    def wait_for_complete_group(self, durability: str) -> str:
-        """Returns the owner, once the tenant has the level `durability` again."""
+    def wait_for_complete_group(self) -> str:
+        """Returns the owner, once the tenant has its durability level again."""
 
         def is_complete() -> bool:
             status = self.cluster.get_status("a", self.tenant)
-            is_replicated = durability == "replicated"
+            is_replicated = self.durability == "replicated"
             return status["standby"] is not None and status["is_replicating"] == is_replicated
 
         self.wait_until(is_complete)
         return self.cluster.get_owner("a", self.tenant)
 
-    def destroy_owner(self, owner: str, program: str, word: str) -> None:
-        """Destroys `owner` between two writes of `program`, or around its COMMIT."""
-        has_arrived, is_destroyed = threading.Event(), threading.Event()
+    def destroy_owner(self, owner: str, program: str, moment: str) -> None:
+        """Destroys `owner` at one of the `MOMENTS` in a transaction of `program`."""
+        proxy, is_destroyed = self.proxies[program], threading.Event()
 
-        def pause_program() -> None:
-            has_arrived.set()
-            if word == "debited":
-                is_destroyed.wait(TIMEOUT_SECONDS)
+        def wipe_owner() -> None:
+            self.cluster.wipe_server(owner)
+            is_destroyed.set()
 
-        self.workload.hooks[program, word] = pause_program
-        self.wait_until(lambda: has_arrived.wait(1))
-        # A commit takes about 1 ms with replicas, and 30 to 80 ms with the store.
-        time.sleep(self.workload.random.uniform(0, 0.3) ** 2)
-        self.cluster.wipe_server(owner)
-        is_destroyed.set()
+        def fail_commit(body: bytes, forward: Callable[[bytes], Response]) -> Response | None:
+            proxy.rule = ("", None)
+            if moment == "during COMMIT":
+                # A commit takes about 1 ms with replicas, and 30 to 80 ms with the store.
+                max_seconds = 0.002 if self.durability == "replicated" else 0.08
+                threading.Timer(self.workload.random.uniform(0, max_seconds), wipe_owner).start()
+                return forward(body)
+            status, response = forward(body)
+            if status != 200 or b'"code"' in response:
+                proxy.rule = ("COMMIT", fail_commit)
+                return status, response
+            self.workload.current_transfers[program].is_acknowledged_to_proxy = True
+            wipe_owner()
+            return None
 
-    def check_transfers(self, durability: str) -> None:
+        addresses = proxy.upstream_addresses
+        if moment == "between writes":
+            self.workload.hooks[program] = wipe_owner
+        else:
+            # Another server would forward the COMMIT again, and hide the loss.
+            proxy.upstream_addresses = (self.cluster.addresses[owner], *addresses)
+            proxy.rule = ("COMMIT", fail_commit)
+        self.wait_until(is_destroyed.is_set)
+        proxy.upstream_addresses = addresses
+
+    def check_transfers(self) -> None:
         seed = random.randrange(2**32)
         print(f"seed {seed}")
         self.workload = Workload(seed)
         self.create_tenant(SCHEMA)
         url = f"http://{self.address}/admin/v1/tenants/{self.tenant}"
-        send_request("PATCH", url, self.cluster.admin_token, {"durability": durability})
+        send_request("PATCH", url, self.cluster.admin_token, {"durability": self.durability})
         self.start_programs()
         self.wait_for_commits()
-        for program, word in itertools.product(COMMANDS, ["debited", "credited"]):
-            owner = self.wait_for_complete_group(durability)
-            self.destroy_owner(owner, program, word)
+        for program, moment in itertools.product(COMMANDS, MOMENTS):
+            owner = self.wait_for_complete_group()
+            self.destroy_owner(owner, program, moment)
             self.wait_for_commits()
             self.cluster.start_server(owner)
         self.workload.is_stopped = True
@@ -213,13 +240,17 @@ class TransferTestCase(TenantTestCase):
 
 
 class BucketTransferTest(TransferTestCase):
+    durability = "bucket"
+
     def test_every_answer_holds_through_the_loss_of_owners(self) -> None:
-        self.check_transfers("bucket")
+        self.check_transfers()
 
 
 class ReplicatedTransferTest(TransferTestCase):
+    durability = "replicated"
+
     def test_every_answer_holds_through_the_loss_of_owners(self) -> None:
-        self.check_transfers("replicated")
+        self.check_transfers()
 
 
 BALANCES = [-5, 5] + [0] * (ACCOUNT_COUNT - 2)
@@ -230,6 +261,13 @@ EMPTY_BALANCES = [0] * ACCOUNT_COUNT
     ("expected_message", "transfer_changes", "read_changes", "applied_ids", "balances"),
     [
         ("lost", {}, {}, [], EMPTY_BALANCES),
+        (
+            "lost",
+            {"outcome": "OUTCOME_UNKNOWN", "is_acknowledged_to_proxy": True},
+            {},
+            [],
+            EMPTY_BALANCES,
+        ),
         ("applied", {"outcome": "STREAM_EXPIRED"}, {}, [7], BALANCES),
         ("applied at 2", {}, {}, [7, 7], BALANCES),
         ("partial transaction", {}, {}, [7], [-5, *EMPTY_BALANCES[1:]]),

@@ -28,6 +28,8 @@ class Transfer:
     credited_row_count: int | None = None
     # "committed", or an error code.
     outcome: str = ""
+    # Whether the server has acknowledged the COMMIT in a response that the program did not get.
+    is_acknowledged_to_proxy: bool = False
 
 
 @dataclass
@@ -63,7 +65,7 @@ def check_history(
 
     applied = set(applied_ids)
     for transfer in transfers:
-        if transfer.outcome == "committed":
+        if transfer.outcome == "committed" or transfer.is_acknowledged_to_proxy:
             assert transfer.transfer_id in applied, f"lost: {transfer}"
         elif transfer.outcome == "OUTCOME_UNKNOWN":
             assert transfer.credited_row_count is not None, f"unknown before COMMIT: {transfer}"

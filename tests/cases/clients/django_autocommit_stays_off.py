@@ -5,10 +5,6 @@ advises, and records the failure with a plain INSERT, which succeeds. Expected: 
 `--control` fails the transaction with a constraint violation instead, which keeps its stream.
 """
 
-import os
-from pathlib import Path
-
-import harness
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 
@@ -52,7 +48,6 @@ def check_write(cluster: Cluster, is_control: bool) -> str:
         build_python_command(cluster, PYTHON_SOURCE),
         URL=f"{server.url}/t/acme/",
         IDLE_SECONDS="0" if is_control else "7",
-        PYTHONPATH=os.fspath(Path(harness.__file__).parents[2] / "clients" / "django"),
     )
     if not cluster.execute_sql("acme", "SELECT * FROM failures"):
         raise BugFound(f"expected the row of the successful INSERT into failures; got none after {result}")

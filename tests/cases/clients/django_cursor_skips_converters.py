@@ -4,15 +4,11 @@ Expected: the values of Django's SQLite backend, which applies converters by dec
 `--control` declares the columns with types that have no converter.
 """
 
-from pathlib import Path
-
-import harness
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 
 CASES = [Case(bug=147)]
 
-BACKEND_DIRECTORY = Path(harness.__file__).resolve().parents[2] / "clients/django"
 PYTHON_SOURCE = """
 import json, os
 from django.conf import settings
@@ -33,7 +29,7 @@ def check_values(cluster: Cluster, is_control: bool) -> str:
     cluster.call_admin("PUT", "tenants/acme")
     command = build_python_command(cluster, PYTHON_SOURCE)
     columns = "a text, b text, c integer" if is_control else "a datetime, b date, c bool"
-    variables = {"COLUMN_LIST": columns, "PYTHONPATH": str(BACKEND_DIRECTORY)}
+    variables = {"COLUMN_LIST": columns}
     path = str(cluster.directory / "local.sqlite")
     expected = run_client(command, ENGINE="django.db.backends.sqlite3", NAME=path, **variables)
     actual = run_client(command, ENGINE="pagefill_django", NAME=f"{server.url}/t/acme/", **variables)

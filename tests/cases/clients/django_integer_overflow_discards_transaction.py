@@ -4,15 +4,11 @@ The program follows Django's pattern for skipping a bad row: a nested `atomic()`
 returns normally. Expected: its two valid rows are committed, as on a file. In `--control` the bad row violates NOT NULL.
 """
 
-from pathlib import Path
-
-import harness
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 
 CASES = [Case(bug=147)]
 
-BACKEND_DIRECTORY = Path(harness.__file__).resolve().parents[2] / "clients/django"
 PYTHON_SOURCE = """
 import json, os
 import django
@@ -46,7 +42,7 @@ def check_import(cluster: Cluster, is_control: bool) -> str:
     server = cluster.start_server("s1")
     cluster.call_admin("PUT", "tenants/acme")
     command = build_python_command(cluster, PYTHON_SOURCE)
-    variables = {"NUMBERS": f"[1, 2, {'null' if is_control else 2**63}]", "PYTHONPATH": str(BACKEND_DIRECTORY)}
+    variables = {"NUMBERS": f"[1, 2, {'null' if is_control else 2**63}]"}
     path = str(cluster.directory / "local.sqlite")
     expected = run_client(command, ENGINE="django.db.backends.sqlite3", NAME=path, **variables)
     assert expected["numbers"] == [1, 2], expected

@@ -5,11 +5,8 @@ the connection's timeout. With `--signal` it uses `atomic()`, and a job's SIGALR
 Expected: one entry, as the retry follows only errors that docs/orms.md calls safe. `--control` leaves the store fast.
 """
 
-import os
 import sys
-from pathlib import Path
 
-import harness
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 
@@ -73,7 +70,6 @@ def check_retry(cluster: Cluster, is_control: bool) -> str:
         build_python_command(cluster, PYTHON_SOURCE),
         URL=f"{server.url}/t/acme/",
         USES_SIGNAL="1" * ("--signal" in sys.argv),
-        PYTHONPATH=os.fspath(Path(harness.__file__).parents[2] / "clients" / "django"),
     )
     cluster.set_store_faults()
     ((entry_count,),) = cluster.execute_sql("acme", "SELECT count(*) FROM entries")

@@ -3,10 +3,6 @@
 Expected: the row, as with Django's SQLite backend on a file. `--control` writes the datetime from Python.
 """
 
-import os
-from pathlib import Path
-
-import harness
 from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 
@@ -42,8 +38,7 @@ def check_lookup(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--no-fsync")
     server = cluster.start_server("s1")
     cluster.call_admin("PUT", "tenants/acme")
-    backend_path = Path(harness.__file__).parents[2] / "clients" / "django"
-    variables = {"IS_CONTROL": "1" * is_control, "PYTHONPATH": os.fspath(backend_path)}
+    variables = {"IS_CONTROL": "1" * is_control}
     command = build_python_command(cluster, PYTHON_SOURCE)
     local_path = str(cluster.directory / "local.sqlite")
     expected = run_client(command, ENGINE="django.db.backends.sqlite3", URL=local_path, **variables)

@@ -91,7 +91,7 @@ def execute_case(declared: DeclaredCase, temporary_directory: Path, log_director
     case_directory = Path(tempfile.mkdtemp(prefix="", dir=temporary_directory))
     case_directory.chmod(0o755)
     variables = {
-        "PYTHONPATH": f"{CASES_DIRECTORY}:{CASES_DIRECTORY.parents[1]}/clients/django",
+        "PYTHONPATH": str(CASES_DIRECTORY),
         "PYTHONDONTWRITEBYTECODE": "1",
         "TMPDIR": str(case_directory),
         "CASE_KEEPS_FILES": "1",

@@ -4,20 +4,26 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+import pagefill
 from django.core.exceptions import ImproperlyConfigured
 from django.db import Error
 from django.db.backends.sqlite3 import base, features, schema
+from django.utils.asyncio import async_unsafe
 
-from .connection import Connection
+from .connection import Connection, FormatCursor
+from .creation import DatabaseCreation
 from .operations import DatabaseOperations
 
-# Longer than the server's default statement timeout and its wait for the write lock together.
-DEFAULT_TIMEOUT_SECONDS = 60
+OPTION_NAMES = {"ca_file", "init_command", "timeout", "transaction_mode"}
 
 
 class DatabaseFeatures(features.DatabaseFeatures):  # type: ignore[misc]
     # Django detects this with a query, and would cache a failed request as False.
     supports_json_field = True
+    # Django derives these from the version of Python's own SQLite.
+    can_alter_table_drop_column = True
+    can_return_columns_from_insert = True
+    test_db_allows_multiple_connections = True
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):  # type: ignore[misc]
@@ -40,6 +46,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):  # type: ignore[misc]
 
 class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
     display_name = "pagefill"
+    Database = pagefill
+    creation_class = DatabaseCreation
     features_class = DatabaseFeatures
     SchemaEditorClass = DatabaseSchemaEditor
     ops_class = DatabaseOperations
@@ -48,7 +56,7 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
     is_rollback_requested = False
 
     def has_lost_transaction(self) -> bool:
-        return isinstance(self.connection, Connection) and self.connection.has_lost_transaction()
+        return self.connection is not None and bool(self.connection.has_lost_transaction)
 
     @property
     def needs_rollback(self) -> bool:
@@ -71,10 +79,14 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
 
     def _set_autocommit(self, autocommit: bool) -> None:
         """Turning autocommit on ends a lost transaction, even as it raises the commit's error."""
-        try:
+        if not autocommit:
             super()._set_autocommit(autocommit)
+            return
+        try:
+            with self.wrap_database_errors:
+                self.connection.enable_autocommit()
         finally:
-            if autocommit and self.has_lost_transaction():
+            if self.has_lost_transaction():
                 self.autocommit = True
                 self.rollback()
 
@@ -92,16 +104,40 @@ class DatabaseWrapper(base.DatabaseWrapper):  # type: ignore[misc]
         with self.enable_constraints_on_error():
             return bool(super().disable_constraint_checking())
 
-    def get_new_connection(self, conn_params: dict[str, Any]) -> object:
-        # `manage.py test` replaces NAME with that of a database in memory.
-        if self.is_in_memory_db():
-            return super().get_new_connection(conn_params)
-        url = str(conn_params["database"])
+    def enable_constraint_checking(self) -> None:
+        try:
+            super().enable_constraint_checking()
+        except BaseException:
+            if self.connection is not None:
+                self.connection.needs_foreign_keys = True
+            raise
+
+    def get_connection_params(self) -> dict[str, Any]:
+        params = super().get_connection_params()
+        url = str(params["database"])
         if not url.startswith(("http://", "https://")):
             raise ImproperlyConfigured(f"NAME must be an http:// or https:// URL, not {url!r}")
-        timeout_seconds = conn_params.get("timeout", DEFAULT_TIMEOUT_SECONDS)
-        token = self.settings_dict.get("AUTH_TOKEN", "")
-        return Connection(url, token, timeout_seconds, list(filter(str.strip, self.init_commands)))
+        if unknown_names := self.settings_dict["OPTIONS"].keys() - OPTION_NAMES:
+            raise ImproperlyConfigured(
+                f"unknown OPTIONS {sorted(unknown_names)}; expected {sorted(OPTION_NAMES)}"
+            )
+        del params["database"], params["uri"]
+        return {"url": url, "token": self.settings_dict.get("AUTH_TOKEN"), **params}
+
+    @async_unsafe  # type: ignore[untyped-decorator]
+    def get_new_connection(self, conn_params: dict[str, Any]) -> Connection:
+        """Foreign keys are on by default, so this sends only `init_command`."""
+        connection = Connection(**conn_params)
+        for command in filter(str.strip, self.init_commands):
+            connection.execute(command)
+        return connection
+
+    def create_cursor(self, name: str | None = None) -> FormatCursor:
+        return FormatCursor(self.connection)
+
+    def is_in_memory_db(self) -> bool:
+        return False
 
     def is_usable(self) -> bool:
-        return not isinstance(self.connection, Connection) or self.connection.is_usable()
+        """The driver reconnects by itself, unless it has lost temporary objects."""
+        return self.connection.is_usable and not self.has_lost_transaction()

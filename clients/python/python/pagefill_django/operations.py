@@ -1,4 +1,4 @@
-"""Date lookups in plain SQL, since a server lacks the functions that Django gives SQLite."""
+"""Date lookups and `flush` in plain SQL, since a server lacks the functions that Django gives SQLite."""
 
 from collections.abc import Sequence
 
@@ -38,6 +38,16 @@ TRUNCATIONS = {
     "minute": "strftime('%Y-%m-%d %H:%M:00', {0})",
     "second": "datetime({0})",
 }
+DEPENDENT_TABLES_SQL = """
+    WITH dependents (name) AS (
+        SELECT %s
+        UNION
+        SELECT child.name
+        FROM dependents, sqlite_master AS child, pragma_foreign_key_list(child.name) AS reference
+        WHERE reference."table" = dependents.name COLLATE NOCASE
+    )
+    SELECT name FROM dependents
+"""
 
 
 class DatabaseOperations(operations.DatabaseOperations):  # type: ignore[misc]
@@ -94,3 +104,8 @@ class DatabaseOperations(operations.DatabaseOperations):  # type: ignore[misc]
         return str(
             super(operations.DatabaseOperations, self).last_executed_query(cursor, sql, params)
         )
+
+    def _references_graph(self, table_name: str) -> list[str]:
+        """Returns `table_name` and the tables that depend on it. Django's query needs REGEXP."""
+        with self.connection.cursor() as cursor:
+            return [name for (name,) in cursor.execute(DEPENDENT_TABLES_SQL, [table_name])]
