@@ -22,6 +22,7 @@ CASES = [
         bug=110,
         flags="--large",
         expected_failure=r"got \{'ok': \d+, 'HRANA_PROTO_ERROR: Received a duplicated hello response': \d+\}",
+        intermittent="a large response must be in flight when a server closes its WebSocket",
     ),
 ]
 

@@ -49,9 +49,10 @@ def run_scenario(cluster, is_control):
     proxy = ThreadingHTTPServer(("127.0.0.1", 0), CorruptingProxy)
     proxy.socket.listen(2048)
     threading.Thread(target=proxy.serve_forever, daemon=True).start()
-    cluster.start_server("s1", "--worker-threads", "2", "--wal-size", "8MiB")
+    flags = ["--worker-threads", "2", "--wal-size", "8MiB", "--cluster-name", "one-bucket"]
+    cluster.start_server("s1", *flags)
     cluster.store_flags[-1] = f"http://127.0.0.1:{proxy.server_port}"
-    server = cluster.start_server("s2", "--worker-threads", "2", "--wal-size", "8MiB")
+    server = cluster.start_server("s2", *flags)
     listing = send_request("GET", f"{STORE_URL}/pagefill?list-type=2&prefix=nodes/")[1]
     [key] = re.findall(rb"<Key>([^<]*s1,[^<]*)</Key>", listing.encode())
     errors, flip_count = [], 0

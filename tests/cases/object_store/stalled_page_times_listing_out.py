@@ -12,7 +12,13 @@ from urllib.parse import parse_qsl, urlencode, urlsplit
 
 from harness import BugFound, Case, run_case
 
-CASES = [Case(bug=252, expected_failure=r"after one stalled request, got .*ListObjectsV2: no reply")]
+CASES = [
+    Case(
+        bug=252,
+        expected_failure=r"after one stalled request, got .*ListObjectsV2: no reply",
+        intermittent="a slower listing starts fewer duplicate attempts, and can then succeed",
+    )
+]
 
 
 EMPTY_PAGE_COUNT, FAILED_PAGE_INDEX, PAGE_LATENCY = 250, 230, 0.05

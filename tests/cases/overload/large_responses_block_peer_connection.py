@@ -21,6 +21,7 @@ CASES = [
         bug=257,
         flags="--megabits 100 --requests --readers 4 --latency",
         expected_failure=r"expected the other tenants' requests within 2 s",
+        intermittent="the delay depends on how the responses overlap",
     ),
 ]
 
