@@ -22,34 +22,54 @@ pub enum ErrorKind {
     TokenRejected,
 }
 
+/// Why a request failed, where a caller acts on more than the `ErrorKind`. The order of the variants
+/// is their encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ErrorCause {
+    /// A retry did not run, because it found an idempotency record without a response.
+    ResponseLost,
+    /// The request's lease ended before its first commit.
+    LeaseExpired,
+}
+
 /// The failure of a whole request, as opposed to that of one statement in it.
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 #[error("{message}")]
 pub struct RequestError {
     pub kind: ErrorKind,
+    /// For people. No code branches on it.
     pub message: String,
+    /// It is sent as a field of the envelope.
+    #[serde(skip)]
+    pub(crate) cause: Option<ErrorCause>,
 }
 
 impl ErrorKind {
-    pub(crate) fn with_message(self, message: impl ToString) -> RequestError {
+    pub fn with_message(self, message: impl ToString) -> RequestError {
         RequestError {
             kind: self,
             message: message.to_string(),
+            cause: None,
         }
     }
 }
 
-impl RequestError {
-    /// Part of the peer protocol: `2c31e40` sends this text, and cannot decode a new `ErrorKind`.
-    const LOST_RESPONSE_MESSAGE: &str = "the write was applied, but its response was lost";
-
-    /// The result of a retry that did not run, because it found an idempotency record without a response.
-    pub(crate) fn new_lost_response() -> Self {
-        ErrorKind::OutcomeUnknown.with_message(Self::LOST_RESPONSE_MESSAGE)
-    }
-
-    pub(crate) fn is_lost_response(&self) -> bool {
-        self.kind == ErrorKind::OutcomeUnknown && self.message == Self::LOST_RESPONSE_MESSAGE
+impl From<ErrorCause> for RequestError {
+    fn from(cause: ErrorCause) -> Self {
+        let (kind, message) = match cause {
+            ErrorCause::ResponseLost => (
+                ErrorKind::OutcomeUnknown,
+                "the write was applied, but its response was lost",
+            ),
+            ErrorCause::LeaseExpired => (
+                ErrorKind::Unavailable,
+                "the request was not applied: its client or the server that forwarded it had stopped waiting",
+            ),
+        };
+        Self {
+            cause: Some(cause),
+            ..kind.with_message(message)
+        }
     }
 }
 
@@ -138,18 +158,4 @@ pub enum StartError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Storage(#[from] StorageError),
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lost_response_of_a_released_server_is_recognized() {
-        let released_message = "the write was applied, but its response was lost";
-        let is_recognized =
-            |kind: ErrorKind| kind.with_message(released_message).is_lost_response();
-        assert!(is_recognized(ErrorKind::OutcomeUnknown));
-        assert!(!is_recognized(ErrorKind::InvalidRequest));
-    }
 }

@@ -19,7 +19,7 @@ use crate::{
         registry::Registry,
         version::WriteVersion,
     },
-    message::wire::{Message, Rejection},
+    message::{envelope::Rejection, wire::Message},
     peers::{Peers, failure_detector::FAILURE_TIMEOUT},
     placement::are_partners,
     process::Process,
@@ -166,6 +166,22 @@ impl Registration {
         })
     }
 
+    /// Deletes the records of stopped servers that have no version in common with this one, since
+    /// they would hold the write version back. One that was only frozen registers again, and is refused.
+    async fn remove_obsolete_records(&self, listing: &mut Listing) -> Result<(), StoreError> {
+        let is_obsolete = |(_, record): &(_, MemberRecord)| {
+            record.versions.max < self.process.options.versions.min
+        };
+        let entries = listing.iter().filter(|entry| is_obsolete(entry));
+        let servers = Vec::from_iter(entries.map(|(_, record)| &record.identity));
+        let running_ids = self.peers.find_running_servers(&servers).await?;
+        let stopped = listing.extract_if(.., |entry| {
+            is_obsolete(entry) && !running_ids.contains(&entry.1.identity.id)
+        });
+        let keys = Vec::from_iter(stopped.map(|(key, _)| key));
+        self.process.store.delete(&keys, Priority::Commit).await
+    }
+
     /// Writes this server's record, in place of those of its earlier incarnations.
     /// After an error the caller deletes the record.
     pub async fn register(self: &Arc<Self>) -> Result<(), StartError> {
@@ -182,6 +198,7 @@ impl Registration {
             // One may have restarted during the probe, with another record and address.
             listing = self.registry.read_intact_records().await?;
         }
+        self.remove_obsolete_records(&mut listing).await?;
         self.check_cluster_name(&listing).await?;
         self.keys.check_peer_keys(&listing).await?;
         tokio::try_join!(biased; self.versions.join_write_version(), self.check_node_id(&listing))?;

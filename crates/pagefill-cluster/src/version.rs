@@ -13,7 +13,7 @@ pub struct VersionRange {
 
 impl Default for VersionRange {
     fn default() -> Self {
-        Self { min: 2, max: 3 }
+        Self { min: 3, max: 4 }
     }
 }
 
@@ -47,7 +47,7 @@ pub enum VersionError {
         supported: VersionRange,
     },
     #[error(
-        "this release is too new for the cluster: the write version is {write_version}, and it supports versions {supported}; first upgrade every server to a release that supports both {write_version} and {}",
+        "this release is too new for the cluster: the write version is {write_version}, and it supports versions {supported}; stop all servers of the earlier release, or first upgrade each to one that supports both {write_version} and {}",
         supported.min
     )]
     TooNew {

@@ -95,9 +95,6 @@ pub struct Now {
     /// Whether this server asked the bucket for its revocations less than `BUCKET_LEASE` ago, and
     /// has passed each of them to `Event::Revoked`.
     pub has_bucket_lease: bool,
-    /// Whether a peer may have message version 2. Such a peer answers a read without the entries
-    /// from the first that is not resident, unless the bucket has them.
-    pub may_have_old_peers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -222,10 +222,7 @@ impl Owner {
         let end_index = persisted_count.min(sealed_count.unwrap_or(u64::MAX));
         self.durable_count = self.durable_count.max(member.stored_count);
         let entries = member.iter_entries(self.durable_count..end_index.max(self.durable_count));
-        let last = entries
-            .take_while(|entry| entry.is_resident || !step.now.may_have_old_peers)
-            .enumerate()
-            .last();
+        let last = entries.enumerate().last();
         if let Some((offset, txid)) = last.map(|(offset, entry)| (offset, entry.txid)) {
             self.durable_count += offset as u64 + 1;
             member.record_progress(0, txid, step);

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use pagefill_format::TenantName;
 use parking_lot::Mutex;
 
-use crate::{ApiError, ErrorKind, RequestError};
+use crate::{ApiError, ErrorKind};
 
 /// A message of up to this size needs no reservation, so a COMMIT is never refused.
 const MAX_UNCOUNTED_BYTES: usize = 64 << 10;
@@ -67,7 +67,7 @@ impl BufferBudget {
                     ByteSize(max_bytes as u64)
                 );
                 let kind = ErrorKind::Overloaded;
-                return Err(RequestError { kind, message }.into());
+                return Err(kind.with_message(message).into());
             }
         }
         usage.total_bytes = total_bytes;

@@ -1,11 +1,11 @@
-"""Upgrades a cluster of the previous release one server at a time, under load and with faults in between.
+"""Upgrades a cluster of the previous release one server at a time, under load and with faults and a rollback.
 
-`PAGEFILL_PREVIOUS_BINARY` names a build of commit 2c31e40. Clients write through every server. While the versions are
+`PAGEFILL_PREVIOUS_BINARY` names a build of commit 0fdca77. Clients write through every server. While the versions are
 mixed, each server forwards a level change and a write that outlasts its lease, one server of each version is killed,
-and links are cut so that requests are relayed.
+and links are cut so that requests are relayed. The first two servers are rolled back, and upgraded again.
 
 Expected: an acknowledged write is stored once, a refused one never, and no write fails in a graceful restart. After
-the last upgrade the write version is 3. `--control` injects no fault.
+the last upgrade the write version is 4. `--control` injects no fault.
 """
 
 import itertools
@@ -21,7 +21,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, Server, ru
 
 CASES = [Case(bug=9)]
 
-RESOURCES = Resources(seconds=140, cores=3)
+RESOURCES = Resources(seconds=170, cores=3)
 
 PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
 FLAGS = ("--worker-threads", "2")
@@ -101,13 +101,18 @@ def check_upgrade(cluster: Cluster, is_control: bool) -> str:
     with ThreadPoolExecutor(3 * len(TENANTS)) as pool:
         writers = pool.map(load.insert_rows, 3 * TENANTS)
         try:
+            for server in servers[:2]:
+                load.restart_server(server, signal.SIGTERM)
+            for server in servers[:2]:
+                run_mixed_requests(cluster, servers)
+                load.restart_server(server, signal.SIGTERM, binary=PREVIOUS_BINARY)
             for server in servers:
-                assert cluster.call_admin("GET", "versions")["write_version"] == 2
+                assert cluster.call_admin("GET", "versions")["write_version"] == 3
                 load.restart_server(server, signal.SIGTERM)
                 run_mixed_requests(cluster, servers)
                 if server in servers[1:3] and not is_control:
                     inject_faults(cluster, load, server, servers[-1])
-            wait_until(lambda: cluster.call_admin("GET", "versions")["write_version"] == 3, "write version 3")
+            wait_until(lambda: cluster.call_admin("GET", "versions")["write_version"] == 4, "write version 4")
         finally:
             load.is_stopped.set()
         list(writers)

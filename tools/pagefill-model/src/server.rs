@@ -121,7 +121,6 @@ impl World {
         let time = server.read_clock(self.time);
         let has_bucket_lease = time < server.bucket_lease_end;
         let mut now = Now {
-            may_have_old_peers: false,
             time,
             has_bucket_lease,
         };

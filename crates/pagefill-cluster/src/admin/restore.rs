@@ -6,7 +6,7 @@ use pagefill_format::{
     Commit, Epoch, IdempotencyRecord, RequestId, Seal, Successor, TenantName, Txid,
 };
 use pagefill_storage::{PreparedRestore, RestoreTarget, StorageError};
-use pagefill_store::Priority;
+use pagefill_store::{Priority, StoreError};
 use tokio::time::timeout;
 
 use crate::{
@@ -140,7 +140,7 @@ impl OwnerOperations {
         if !matches!(shipping, Ok(Ok(()))) {
             return Ok(None);
         }
-        let mut previous_messages = Vec::new();
+        let mut missing_keys = Vec::new();
         loop {
             let error = match PreparedRestore::new(&replica.log, epoch, target).await {
                 Ok(restore) => {
@@ -158,14 +158,15 @@ impl OwnerOperations {
                 Err(error) => error,
             };
             // The refreshed manifest names no released object, so one that is missing twice is lost.
-            let message = error.to_string();
-            if !error.is_object_missing()
-                || previous_messages.contains(&message)
-                || previous_messages.len() == MAX_RESTORE_RETRY_COUNT
-            {
-                return Err(error.into());
+            match error {
+                StorageError::Store(StoreError::NotFound { key })
+                    if !missing_keys.contains(&key)
+                        && missing_keys.len() < MAX_RESTORE_RETRY_COUNT =>
+                {
+                    missing_keys.push(key)
+                }
+                error => return Err(error.into()),
             }
-            previous_messages.push(message);
             replica.log.refresh_manifest(Priority::Commit).await?;
         }
     }

@@ -15,9 +15,6 @@ use crate::{
     },
 };
 
-/// A server of version 3 reports a tenant with this `fill_error` if it cannot confirm its ownership.
-const UNCONFIRMED_FILL_ERROR: &str = "the owner cannot confirm that it is still the owner";
-
 impl StatusReports {
     /// Describes the tenants for which this server can confirm that it is still the owner.
     pub(crate) async fn list_owned_tenants(&self) -> Vec<TenantStatus> {
@@ -39,7 +36,6 @@ impl StatusReports {
                 reports.extend(statuses);
             }
         }
-        reports.retain(|status| status.fill_error.as_deref() != Some(UNCONFIRMED_FILL_ERROR));
         reports.sort_by_key(|status| status.epoch);
         Ok(reports)
     }

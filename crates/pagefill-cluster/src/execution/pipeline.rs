@@ -11,7 +11,7 @@ use pagefill_storage::run_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorCause, ErrorKind, RequestError},
     execution::{
         Executor,
         admission::Permits,
@@ -19,7 +19,7 @@ use crate::{
         streams::{TransactionStart, report_expired_stream},
     },
     message::{Pipeline, Reply, baton::Baton, workload::may_read_after_commit},
-    peers::request_lease::{RequestLease, report_expired_lease},
+    peers::request_lease::RequestLease,
     replication::{
         commit::get_upload_allowance,
         group::ConfirmationError,
@@ -320,7 +320,7 @@ impl Executor {
                 return Ok(None);
             }
             // A renewal has restored the lease since it refused the first commit.
-            Err(error) if error.message == report_expired_lease().message => return Ok(None),
+            Err(error) if error.cause == Some(ErrorCause::LeaseExpired) => return Ok(None),
             // A writer that was ahead of it in the queue has filled the memory.
             Err(error)
                 if error.kind == ErrorKind::Unavailable

@@ -9,7 +9,7 @@ use pagefill_store::Priority;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorCause, ErrorKind, RequestError},
     execution::{
         Executor,
         idempotency::AttemptGuard,
@@ -115,7 +115,7 @@ impl Executor {
             IdempotencyLookup::NotApplied => Ok(None),
             IdempotencyLookup::Applied(Some(body)) => Ok(Some(body)),
             IdempotencyLookup::Applied(None) => {
-                Err(GateError::Failed(RequestError::new_lost_response()))
+                Err(GateError::Failed(ErrorCause::ResponseLost.into()))
             }
             IdempotencyLookup::Unknown => Err(report_unknown(
                 "the write's server failed, and it may or may not have been applied",

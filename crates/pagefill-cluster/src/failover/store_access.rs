@@ -22,7 +22,7 @@ use crate::{
     balancing::group_selection::GroupSelector,
     membership::registry::Registry,
     message::{Reply, Request, TenantRequest},
-    peers::{Peers, failure_detector::FAILURE_TIMEOUT, inbound::LEASE_VERSION},
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT, inbound::RequestContext},
     placement::{GroupPeers, Liveness},
     process::Process,
     replication::{
@@ -126,8 +126,13 @@ impl StoreAccess {
         }
     }
 
-    pub async fn answer_prefix_read_probe(&self, tenant: &TenantName) -> Reply {
-        match probe_prefix_reads(&self.process.store, tenant, MAX_PEER_READ_TIMEOUT).await {
+    pub async fn answer_prefix_read_probe(
+        &self,
+        tenant: &TenantName,
+        context: &RequestContext,
+    ) -> Reply {
+        let probe_timeout = context.get_remaining_time().min(MAX_PEER_READ_TIMEOUT);
+        match probe_prefix_reads(&self.process.store, tenant, probe_timeout).await {
             true => Reply::Done,
             false => Reply::Refused,
         }
@@ -205,7 +210,6 @@ impl StoreAccess {
         matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
     }
 
-    /// Returns `true` for a peer of version 2, which lacks the probe. An earlier call must have negotiated the version.
     async fn can_peer_read(
         &self,
         tenant: &TenantName,
@@ -213,8 +217,11 @@ impl StoreAccess {
         read_timeout: Duration,
     ) -> bool {
         let request = TenantRequest::ProbePrefixReads.address(tenant);
-        let call = timeout(read_timeout, self.peers.call_live(peer, request));
-        self.peers.get_version(peer) < LEASE_VERSION || matches!(call.await, Ok(Ok(Reply::Done)))
+        let reply = self
+            .peers
+            .call_with_timeout(peer, request, read_timeout)
+            .await;
+        matches!(reply, Some(Reply::Done))
     }
 
     /// Reads a key under a random prefix, so that the failure of one prefix proves nothing.
@@ -400,12 +407,11 @@ impl StoreAccess {
         Some(successor)
     }
 
-    /// Returns whether `peer` can store a large commit. A peer of version 2 lacks the probe, and does not qualify.
+    /// Returns whether `peer` can store a large commit.
     async fn can_peer_write_layers(&self, tenant: &TenantName, peer: &NodeIdentity) -> bool {
         let request = TenantRequest::ProbeLayerWrite.address(tenant);
         self.can_peer_accept_tenants(peer).await
             && self.can_peer_write(tenant, peer).await
-            && self.peers.get_version(peer) >= LEASE_VERSION
             && matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
     }
 

@@ -20,7 +20,7 @@ use crate::{
     membership::records::{
         Listing, MemberRecord, Membership, MembershipStatus, RECORD_PREFIX, format_record_prefix,
     },
-    message::wire::Rejection,
+    message::envelope::Rejection,
 };
 
 /// How long a request waits for the bucket to show whether its sender is a member.

@@ -128,11 +128,19 @@ impl WriteVersion {
         }
     }
 
-    /// Fails unless this server supports the write version. Its record is already in the bucket.
+    /// Fails unless this server supports the write version, or can raise it to one that it supports.
+    /// Its record is already in the bucket.
     pub(crate) async fn join_write_version(&self) -> Result<(), StartError> {
         let supported = self.process.options.versions;
         loop {
             let (current, tag) = read_record(&self.process.store).await?.unzip();
+            if let Some((current, tag)) = current.zip(tag.clone())
+                && current.write_version < supported.min
+                && find_common_version(&self.registry.read_records().await?) >= supported.min
+            {
+                self.try_raise(current, tag, supported.min).await?;
+                continue;
+            }
             let initial = VersionRecord {
                 revision: 0,
                 write_version: supported.min,
@@ -162,6 +170,16 @@ impl WriteVersion {
         if current.write_version >= target {
             return Ok(());
         }
+        self.try_raise(current, tag, target).await
+    }
+
+    /// Does nothing if the record no longer has `tag`, or a registered server lacks `target`.
+    async fn try_raise(
+        &self,
+        current: VersionRecord,
+        tag: Version,
+        target: u32,
+    ) -> Result<(), StartError> {
         // Servers share one proposal, or each would invalidate the others' before they commit.
         let (proposal, tag) = if current.proposed_version == Some(target) {
             (current, Some(tag))

@@ -15,7 +15,7 @@ pub struct Grant {
     pub access: Access,
     /// The token's Unix issue time, or 0 if it states none. `None` if no token is required.
     pub issued_at_ms: Option<u64>,
-    /// The key that signed the token. Protocol version 2 lacks it, so it is sent after the message.
+    /// The key that signed the token. It is sent as a field of the envelope.
     #[serde(skip)]
     pub key_id: Option<KeyId>,
     /// Set by the endpoint. It reaches other servers inside the encoded requests.

@@ -1,9 +1,11 @@
 //! Messages between servers.
 
 pub(crate) mod baton;
+pub(crate) mod envelope;
 pub(crate) mod grant;
 pub(crate) mod route;
 pub(crate) mod status;
+mod version3;
 pub(crate) mod wire;
 pub(crate) mod workload;
 
@@ -133,8 +135,8 @@ pub(crate) enum TenantRequest {
     TakeOver {
         epoch: Epoch,
     },
-    /// Sent only by servers of version 2, and always refused.
-    AcceptDataLoss,
+    /// No server sends it. It keeps the indexes of the later variants.
+    Unused,
     Group(MemberId, GroupRequest),
     /// Asks for the entries that `member`, an earlier process of the receiver, logged in `epoch`.
     ReadRecoveredLog {
@@ -157,11 +159,11 @@ pub(crate) enum TenantRequest {
     LoadWorkingSet {
         hot_pages: Vec<PageNumber>,
     },
-    /// From version 3: whether the owner's peers may confirm reads.
+    /// Whether the owner's peers may confirm reads.
     CommitNotice(CommitNotice),
-    /// From version 3: like `ProbeWrite`, for a GET and a listing.
+    /// Like `ProbeWrite`, for a GET and a listing.
     ProbePrefixReads,
-    /// From version 3: like `ProbeWrite`, below `layers/`.
+    /// Like `ProbeWrite`, below `layers/`.
     ProbeLayerWrite,
 }
 
@@ -179,7 +181,7 @@ pub(crate) enum Request {
     ListRoutes,
     /// Asks whether the store promptly answers a GET of the receiver.
     ProbeRead,
-    /// Only a server of version 3 sends this, and it is refused.
+    /// Only `0fdca77` sends this, and it is refused.
     RelayListOwnedTenants(NodeIdentity),
 }
 

@@ -1,8 +1,4 @@
-//! The envelope of every peer message, and the messages that it carries.
-//!
-//! `Header` and `Rejection` are encoded alike in all protocol versions. From `LEASE_VERSION` on, a
-//! message is followed by an `Option<LeaseTerm>` and its `Grant::key_id`, and a response by a reading
-//! of the lease clock.
+//! The messages that the envelope carries.
 
 use std::time::Duration;
 
@@ -16,31 +12,7 @@ use crate::{
     message::{Reply, Request, TenantRequest},
     placement::Load,
     transport::{CallError, tls::KeyId},
-    version::VersionRange,
 };
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Header {
-    pub receiver_incarnation: u64,
-    pub sender_incarnation: u64,
-    /// The protocol version of the message and of its response.
-    pub version: u32,
-}
-
-/// Why the receiver did nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Rejection {
-    /// The addressed incarnation has ended.
-    WrongIncarnation,
-    /// The receiver supports only these versions.
-    UnsupportedVersion(VersionRange),
-    /// The sender has no record in the receiver's bucket.
-    OtherBucket,
-    /// The receiver cannot read its bucket to find the sender's record.
-    Unverified,
-    /// The receiver's worker threads are not running, or its start has not ended.
-    Stalled,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(
@@ -121,6 +93,13 @@ impl Message {
 impl Response {
     pub fn from_error(error: RequestError) -> Self {
         Self::Reply(Reply::Failed(error))
+    }
+
+    pub fn get_error_mut(&mut self) -> Option<&mut RequestError> {
+        match self {
+            Self::Reply(Reply::Failed(error)) => Some(error),
+            _ => None,
+        }
     }
 
     pub fn into_reply(self) -> Result<Reply, CallError> {

@@ -18,8 +18,8 @@ use crate::{
     },
     node::Node,
     peers::{
-        inbound::Dispatcher,
-        request_lease::{LeaseGrantor, RequestLease},
+        inbound::{Dispatcher, RequestContext},
+        request_lease::LeaseGrantor,
     },
     placement::Load,
     transport::MessageHandler,
@@ -29,9 +29,9 @@ impl Node {
     async fn handle_request(
         self: &Arc<Self>,
         request: Request,
-        lease: Arc<RequestLease>,
+        context: RequestContext,
     ) -> Result<Reply, RequestError> {
-        if request.needs_lease() && !lease.wait_until_valid().await {
+        if request.needs_lease() && !context.lease.wait_until_valid().await {
             return Ok(Reply::Refused);
         }
         match request {
@@ -41,7 +41,7 @@ impl Node {
             }
             Request::ReplacePeer(peer) => self.group_changes.replace_peer(&peer).await,
             Request::Relay(peer, tenant, request) => {
-                let grantor = LeaseGrantor::for_relay(&self.peers, lease);
+                let grantor = LeaseGrantor::for_relay(&self.peers, context.lease);
                 return Ok(grantor.relay(&peer, request.address(&tenant)).await);
             }
             Request::DescribeNode => {
@@ -59,7 +59,7 @@ impl Node {
             }
             Request::RelayListOwnedTenants(_) => return Ok(Reply::Refused),
             Request::Tenant(tenant, request) => {
-                return Box::pin(self.handle_tenant_request(&tenant, *request, &lease)).await;
+                return Box::pin(self.handle_tenant_request(&tenant, *request, &context)).await;
             }
         }
         Ok(Reply::Done)
@@ -69,9 +69,9 @@ impl Node {
         self: &Arc<Self>,
         tenant: &TenantName,
         request: TenantRequest,
-        lease: &Arc<RequestLease>,
+        context: &RequestContext,
     ) -> Result<Reply, RequestError> {
-        let arrived_at = Instant::now();
+        let (arrived_at, lease) = (Instant::now(), &context.lease);
         Ok(match request {
             TenantRequest::Read {
                 pipeline,
@@ -112,8 +112,7 @@ impl Node {
                     .answer_succession_request(tenant, epoch)
                     .await?
             }
-            // It names no outage and may be late. Its sender's last candidate is the sender itself.
-            TenantRequest::AcceptDataLoss => Reply::Refused,
+            TenantRequest::Unused => Reply::Refused,
             TenantRequest::Group(sender, request) => Reply::Group(
                 self.replication
                     .get_driver(tenant)
@@ -146,7 +145,9 @@ impl Node {
                 self.store_access.answer_layer_write_probe(tenant).await
             }
             TenantRequest::ProbePrefixReads => {
-                self.store_access.answer_prefix_read_probe(tenant).await
+                self.store_access
+                    .answer_prefix_read_probe(tenant, context)
+                    .await
             }
             TenantRequest::GetRoute => self
                 .routes
@@ -212,11 +213,11 @@ impl Dispatcher for Node {
     fn spawn_handler(
         self: Arc<Self>,
         request: Request,
-        lease: Arc<RequestLease>,
+        context: RequestContext,
     ) -> JoinHandle<Reply> {
         tokio::spawn(async move {
             // A panic is final for the request: a retry in a new epoch would only panic again.
-            let result = AssertUnwindSafe(self.handle_request(request, lease))
+            let result = AssertUnwindSafe(self.handle_request(request, context))
                 .catch_unwind()
                 .await;
             let report_panic = |_| {

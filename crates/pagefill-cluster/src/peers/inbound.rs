@@ -4,14 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tokio::{task::JoinHandle, time::timeout_at};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, timeout_at},
+};
 
 use crate::{
     error::ErrorKind,
     membership::records::MembershipStatus,
     message::{
         Reply, Request,
-        wire::{Header, LeaseTerm, Message, Rejection, Response, encode_message},
+        envelope::{Header, MessageFields, Rejection, decode_request, encode_response},
+        wire::{Message, Response, encode_message},
     },
     peers::{
         Peers,
@@ -20,10 +24,22 @@ use crate::{
     placement::Load,
 };
 
-/// The first protocol version in which requests have leases.
-pub(crate) const LEASE_VERSION: u32 = 3;
 /// For this long after its start, a server holds messages until it has joined. Then it rejects them.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a handler knows about the caller of its request.
+pub(crate) struct RequestContext {
+    pub lease: Arc<RequestLease>,
+    /// By then the caller has stopped waiting. It counts from the message's arrival.
+    deadline: Option<Instant>,
+}
+
+impl RequestContext {
+    /// Returns `Duration::MAX` if the request has no deadline.
+    pub fn get_remaining_time(&self) -> Duration {
+        (self.deadline).map_or(Duration::MAX, |deadline| deadline - Instant::now())
+    }
+}
 
 /// The layers above `Peers`, which answer the other messages.
 pub(crate) trait Dispatcher: Send + Sync {
@@ -34,7 +50,7 @@ pub(crate) trait Dispatcher: Send + Sync {
     fn spawn_handler(
         self: Arc<Self>,
         request: Request,
-        lease: Arc<RequestLease>,
+        context: RequestContext,
     ) -> JoinHandle<Reply>;
 
     fn answer_command(self: Arc<Self>, message: Message) -> BoxFuture<'static, Response>;
@@ -52,21 +68,30 @@ impl Peers {
         message: Bytes,
     ) -> impl Future<Output = Bytes> + Send + use<> {
         let (peers, arrival_index) = (self.clone(), self.leases.count_arrival());
-        async move { peers.answer_message(message, arrival_index).await }
+        let arrived_at = Instant::now();
+        async move {
+            peers
+                .answer_message(message, arrival_index, arrived_at)
+                .await
+        }
     }
 
-    async fn answer_message(&self, message: Bytes, arrival_index: u64) -> Bytes {
+    async fn answer_message(
+        &self,
+        message: Bytes,
+        arrival_index: u64,
+        arrived_at: Instant,
+    ) -> Bytes {
         let (header, body) = match postcard::take_from_bytes::<Header>(&message) {
             Ok(parts) => parts,
             Err(error) => {
                 return encode_message(&Ok::<_, Rejection>(report_malformed_message(error)));
             }
         };
-        let result = self.receive_message(header, body, arrival_index).await;
-        match result.is_ok() && header.version >= LEASE_VERSION {
-            true => encode_message(&(result, self.leases.read_time())),
-            false => encode_message(&result),
-        }
+        let result = self
+            .receive_message(header, body, arrival_index, arrived_at)
+            .await;
+        encode_response(header.version, result, self.leases.read_time())
     }
 
     async fn receive_message(
@@ -74,6 +99,7 @@ impl Peers {
         header: Header,
         body: &[u8],
         arrival_index: u64,
+        arrived_at: Instant,
     ) -> Result<Response, Rejection> {
         if header.receiver_incarnation != self.process.identity.incarnation {
             return Err(Rejection::WrongIncarnation);
@@ -81,15 +107,11 @@ impl Peers {
         if !self.process.options.versions.contains(header.version) {
             return Err(Rejection::UnsupportedVersion(self.process.options.versions));
         }
-        let parts = match header.version >= LEASE_VERSION {
-            true => postcard::from_bytes(body),
-            false => postcard::from_bytes::<Message>(body).map(|message| (message, None, None)),
-        };
-        let (mut message, term, key_id) = match parts {
+        let (message, fields) = match decode_request(header.version, body) {
             Ok(parts) => parts,
             Err(error) => return Ok(report_malformed_message(error)),
         };
-        message.set_token_key_id(key_id);
+
         let sender = header.sender_incarnation;
         self.verify_sender(sender, &message).await?;
         // A server that turns out to be a duplicate must not have taken any tenant.
@@ -107,7 +129,8 @@ impl Peers {
             sender,
             index: arrival_index,
         };
-        self.dispatch_message(arrival, message, term).await
+        self.dispatch_message(arrival, arrived_at, message, fields)
+            .await
     }
 
     /// Fails unless `sender` has a record in this server's bucket.
@@ -138,8 +161,9 @@ impl Peers {
     pub(super) async fn dispatch_message(
         &self,
         arrival: Arrival,
+        arrived_at: Instant,
         message: Message,
-        term: Option<LeaseTerm>,
+        fields: MessageFields,
     ) -> Result<Response, Rejection> {
         let dispatcher = (self.dispatcher.upgrade()).ok_or(Rejection::WrongIncarnation)?;
         Ok(match message {
@@ -153,13 +177,22 @@ impl Peers {
             // Verifying the sender has made it a member, or has excluded it.
             Message::Join | Message::Leave => Response::Done,
             Message::Request(request) => {
+                let deadline = fields
+                    .timeout
+                    .and_then(|timeout| arrived_at.checked_add(timeout));
+                if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                    let error = ErrorKind::Unavailable
+                        .with_message("the request's deadline passed before it began");
+                    return Ok(Response::from_error(error));
+                }
                 // The handler outlives a call that is dropped, but the delivery does not.
-                let delivery = self.leases.begin_delivery(arrival, term);
-                let handler = dispatcher.spawn_handler(request, delivery.0.clone());
+                let delivery = self.leases.begin_delivery(arrival, fields.lease_term);
+                let lease = delivery.0.clone();
+                let handler = dispatcher.spawn_handler(request, RequestContext { lease, deadline });
                 Response::Reply(handler.await.unwrap_or(Reply::Interrupted))
             }
             Message::RenewLease => {
-                if let Some(term) = term {
+                if let Some(term) = fields.lease_term {
                     self.leases.renew_lease(term);
                 }
                 Response::Done

@@ -15,19 +15,19 @@ use std::{
 
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     error::{ErrorKind, RequestError},
     membership::registry::Registry,
     message::{
         Reply, Request,
-        wire::{Header, LeaseTerm, Message, Rejection, Response, encode_message},
+        envelope::{Header, MessageFields, Rejection, decode_response, encode_request},
+        wire::{Message, Response},
     },
     peers::{
-        failure_detector::FAILURE_TIMEOUT,
-        inbound::{Dispatcher, LEASE_VERSION},
-        pings::Detection,
-        request_lease::{LeaseOffer, LeaseTable},
+        failure_detector::FAILURE_TIMEOUT, inbound::Dispatcher, pings::Detection,
+        request_lease::LeaseTable,
     },
     process::Process,
     shared_wait::SharedWaits,
@@ -43,7 +43,6 @@ pub(crate) struct Peers {
     detection: Mutex<Detection>,
     /// Keyed by incarnation and threshold.
     unresponsive_waits: SharedWaits<(u64, Duration)>,
-
     /// The protocol version of each incarnation that does not support this server's highest.
     lower_versions: Mutex<HashMap<u64, u32>>,
 }
@@ -63,7 +62,6 @@ impl Peers {
             leases: LeaseTable::new(),
             detection: Mutex::default(),
             unresponsive_waits: SharedWaits::default(),
-
             lower_versions: Mutex::default(),
         })
     }
@@ -73,13 +71,9 @@ impl Peers {
     }
 
     /// Returns the highest protocol version that `peer` has not rejected.
-    pub fn get_version(&self, peer: &NodeIdentity) -> u32 {
+    fn get_version(&self, peer: &NodeIdentity) -> u32 {
         let lower_version = self.lower_versions.lock().get(&peer.incarnation).copied();
         lower_version.unwrap_or(self.process.options.versions.max)
-    }
-
-    pub fn may_support_leases(&self, peer: &NodeIdentity) -> bool {
-        self.get_version(peer) >= LEASE_VERSION
     }
 
     /// Sends `message` to another server, in the highest version that both support.
@@ -89,33 +83,29 @@ impl Peers {
         message: &Message,
         lane: Lane,
     ) -> Result<Result<Response, Rejection>, CallError> {
-        self.exchange_with_lease(peer, message, lane, None).await
+        self.exchange_with_fields(peer, message, lane, &MessageFields::default())
+            .await
     }
 
-    /// Like `exchange`, and grants `offer` if the peer's version has leases.
-    async fn exchange_with_lease(
+    async fn exchange_with_fields(
         &self,
         peer: &NodeIdentity,
         message: &Message,
         lane: Lane,
-        offer: Option<LeaseOffer>,
+        fields: &MessageFields,
     ) -> Result<Result<Response, Rejection>, CallError> {
-        let term = offer.map(|offer| self.leases.create_term(peer.incarnation, offer));
         let mut header = Header {
             receiver_incarnation: peer.incarnation,
             sender_incarnation: self.process.identity.incarnation,
             version: self.get_version(peer),
         };
         loop {
-            let bytes = match header.version >= LEASE_VERSION {
-                true => encode_message(&(header, message, &term, message.get_token_key_id())),
-                false => encode_message(&(header, message)),
-            };
+            let bytes = encode_request(header, message, fields);
             let bytes = self.transport.call(&peer.address, lane, bytes).await?;
-            let (result, trailer) =
-                postcard::take_from_bytes(&bytes).map_err(|_| CallError::Lost)?;
+            let (result, lease_clock) =
+                decode_response(header.version, &bytes).map_err(|_| CallError::Lost)?;
             match result {
-                Ok(_) if let Ok(time) = postcard::from_bytes(trailer) => {
+                Ok(_) if let Some(time) = lease_clock => {
                     self.leases.record_peer_time(peer.incarnation, time)
                 }
                 Err(Rejection::UnsupportedVersion(supported))
@@ -140,23 +130,38 @@ impl Peers {
 
     /// Sends `message` to `peer`, which may be this server.
     pub async fn send(&self, peer: &NodeIdentity, message: Message) -> Result<Response, CallError> {
+        self.send_with_fields(peer, message, MessageFields::default())
+            .await
+    }
+
+    async fn send_with_fields(
+        &self,
+        peer: &NodeIdentity,
+        message: Message,
+        fields: MessageFields,
+    ) -> Result<Response, CallError> {
         if self.is_self(peer) {
-            return self.send_to_self(message, None).await;
+            return self.send_to_self(message, fields).await;
         }
-        let result = self.exchange(peer, &message, Lane::Data).await?;
+        let result = self
+            .exchange_with_fields(peer, &message, Lane::Data, &fields)
+            .await?;
         result.map_err(|_| CallError::NotSent)
     }
 
     async fn send_to_self(
         &self,
         message: Message,
-        term: Option<LeaseTerm>,
+        fields: MessageFields,
     ) -> Result<Response, CallError> {
         let arrival = request_lease::Arrival {
             sender: self.process.identity.incarnation,
             index: self.leases.count_arrival(),
         };
-        (self.dispatch_message(arrival, message, term).await).map_err(|_| CallError::NotSent)
+        (self
+            .dispatch_message(arrival, Instant::now(), message, fields)
+            .await)
+            .map_err(|_| CallError::NotSent)
     }
 
     /// Like `send`, but gives up when the peer fails.
@@ -195,5 +200,25 @@ impl Peers {
             Response::Reply(reply) => Ok(reply),
             response => Err(response.report_unexpected(peer)),
         }
+    }
+
+    /// Like `call`, but gives up when the peer fails or `call_timeout` ends. The peer gets that deadline too.
+    pub async fn call_with_timeout(
+        self: &Arc<Self>,
+        peer: &NodeIdentity,
+        request: Request,
+        call_timeout: Duration,
+    ) -> Option<Reply> {
+        let fields = MessageFields {
+            timeout: Some(call_timeout),
+            ..MessageFields::default()
+        };
+        let call = self.send_with_fields(peer, Message::Request(request), fields);
+        let response = tokio::select! {
+            biased;
+            response = timeout(call_timeout, call) => response.ok()?.ok()?,
+            () = self.wait_for_failure(peer, 2 * FAILURE_TIMEOUT) => return None,
+        };
+        (response.into_reply().ok()).filter(|reply| !matches!(reply, Reply::Failed(_)))
     }
 }

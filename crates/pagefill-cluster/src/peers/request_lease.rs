@@ -13,7 +13,6 @@ pub(crate) mod confirmation;
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
-    future::pending,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -31,9 +30,10 @@ use tokio::{
 };
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorCause, RequestError},
     message::{
         Reply, Request,
+        envelope::MessageFields,
         wire::{LeaseTerm, Message, Response, ReturnPath},
     },
     peers::{
@@ -48,12 +48,6 @@ const LEASE_DURATION: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A sender polls for challenges once it has waited this long for a reply.
 const CHALLENGE_POLL_DELAY: Duration = Duration::from_millis(20);
-
-pub(crate) fn report_expired_lease() -> RequestError {
-    ErrorKind::Unavailable.with_message(
-        "the request was not applied: its client or the server that forwarded it had stopped waiting",
-    )
-}
 
 /// What a sender grants with one message.
 #[derive(Clone, Debug)]
@@ -189,8 +183,8 @@ impl LeaseTable {
         lease
     }
 
-    /// Registers the arrival of a request. Its attempts share one lease. Without `term`, as from a
-    /// server of version 2, the lease lasts as long as the result.
+    /// Registers the arrival of a request. Its attempts share one lease. Without `term`, as for
+    /// a request that changes nothing, the lease lasts as long as the result.
     pub fn begin_delivery(self: &Arc<Self>, arrival: Arrival, term: Option<LeaseTerm>) -> Delivery {
         let lease = match &term {
             Some(term) => self.get_or_create_lease(term.request_id),
@@ -291,7 +285,7 @@ impl RequestLease {
     pub fn check_validity(&self) -> Result<(), RequestError> {
         self.is_valid()
             .then_some(())
-            .ok_or_else(report_expired_lease)
+            .ok_or_else(|| ErrorCause::LeaseExpired.into())
     }
 
     /// Returns whether the lease is valid. One that has expired, as during the transfer of a large
@@ -318,7 +312,7 @@ impl RequestLease {
             let delay = self.get_remaining_time().min(LEASE_DURATION);
             _ = timeout(delay, state.changed()).await;
         }
-        report_expired_lease()
+        ErrorCause::LeaseExpired.into()
     }
 }
 
@@ -381,18 +375,31 @@ impl LeaseGrantor {
         }
     }
 
-    async fn renew_leases(&self, peer: &NodeIdentity) {
+    fn create_fields(&self, peer: &NodeIdentity) -> MessageFields {
+        MessageFields {
+            lease_term: Some(
+                self.peers
+                    .leases
+                    .create_term(peer.incarnation, self.create_offer()),
+            ),
+            ..MessageFields::default()
+        }
+    }
+
+    async fn renew_leases<T>(&self, peer: &NodeIdentity) -> T {
         let first_renewal = Instant::now() + RENEWAL_INTERVAL;
         sleep(CHALLENGE_POLL_DELAY).await;
-        if self.peers.may_support_leases(peer) {
-            self.peers.start_challenge_poll(peer);
-        }
+        self.peers.start_challenge_poll(peer);
         sleep_until(first_renewal).await;
-        while self.peers.may_support_leases(peer) {
+        loop {
             self.peers.start_challenge_poll(peer);
-            let offer = Some(self.create_offer());
-            let renewal =
-                (self.peers).exchange_with_lease(peer, &Message::RenewLease, Lane::Control, offer);
+            let fields = self.create_fields(peer);
+            let renewal = (self.peers).exchange_with_fields(
+                peer,
+                &Message::RenewLease,
+                Lane::Control,
+                &fields,
+            );
             _ = tokio::join!(biased; timeout(RENEWAL_INTERVAL, renewal), sleep(RENEWAL_INTERVAL));
         }
     }
@@ -406,24 +413,25 @@ impl LeaseGrantor {
             let is_relay = matches!(message, Message::Request(Request::Relay(..)));
             self.has_local_relay.fetch_or(is_relay, Relaxed);
             // The lease ends when this call is dropped.
-            let term = LeaseTerm {
+            let lease_term = Some(LeaseTerm {
                 request_id: self.request_id,
                 deadline: Duration::MAX,
                 return_path: None,
+            });
+            let fields = MessageFields {
+                lease_term,
+                ..MessageFields::default()
             };
-            peers.send_to_self(message, Some(term)).await
+            peers.send_to_self(message, fields).await
         } else {
-            let offer = Some(self.create_offer());
-            let renewals = async {
-                self.renew_leases(peer).await;
-                pending().await
-            };
+            let fields = self.create_fields(peer);
+
             tokio::select! {
                 biased;
-                result = peers.exchange_with_lease(peer, &message, Lane::Data, offer) => {
+                result = peers.exchange_with_fields(peer, &message, Lane::Data, &fields) => {
                     result.and_then(|result| result.map_err(|_| CallError::NotSent))
                 }
-                never = renewals => never,
+                never = self.renew_leases(peer) => never,
             }
         };
         let result = response.and_then(Response::into_reply);
@@ -489,7 +497,7 @@ impl Drop for LeaseGrantor {
                 if let Message::CancelLease(_) = message {
                     peers.leases.cancel_lease(request_id);
                 }
-            } else if peers.may_support_leases(&peer) {
+            } else {
                 // It follows the request on the data lane.
                 let cancel = async move { peers.send(&peer, message).await };
                 tokio::spawn(timeout(PING_TIMEOUT, cancel));

@@ -46,14 +46,14 @@ impl Drop for WriterGuard<'_> {
     }
 }
 
-/// Returns once `peer` has `notice`, or its version is known to have no notices.
+/// Returns once `peer` has `notice`.
 async fn deliver_notice(
     peers: &Arc<Peers>,
     replica: &Replica,
     peer: &NodeIdentity,
     notice: CommitNotice,
 ) {
-    while peers.may_support_leases(peer) {
+    loop {
         let request = TenantRequest::CommitNotice(notice).address(&replica.tenant);
         if peers.call_live(peer, request).await.is_ok() {
             return;

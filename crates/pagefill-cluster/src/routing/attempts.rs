@@ -15,7 +15,7 @@ use pagefill_format::{Epoch, NodeIdentity, TenantName};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorCause, ErrorKind, RequestError},
     message::{Attempt, Pipeline, Reply, Request, Retry, TenantRequest, route::Route},
     peers::{failure_detector::FAILURE_TIMEOUT, request_lease::LeaseGrantor},
     routing::{
@@ -260,7 +260,10 @@ impl Router {
         };
         match result {
             // After any other error or more attempts, one other than the first may have committed.
-            Err(error) if error.is_lost_response() && is_first_retry.load(Relaxed) => {
+            Err(error)
+                if error.cause == Some(ErrorCause::ResponseLost)
+                    && is_first_retry.load(Relaxed) =>
+            {
                 _ = timeout(LATE_RESPONSE_TIMEOUT, &mut late_response).await;
                 late_response.take_output().flatten().ok_or(error)
             }

@@ -15,7 +15,7 @@ use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
 use pagefill_storage::{BlockSource, run_blocking};
 use pagefill_store::Priority;
 use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -49,8 +49,9 @@ impl OwnerReader<'_> {
             return None;
         }
         let request = TenantRequest::ReadWorkingSet(read).address(self.tenant);
-        let reply = timeout(READ_TIMEOUT, peers.call_live(&self.owner, request)).await;
-        let reply = reply.ok().and_then(Result::ok);
+        let reply = peers
+            .call_with_timeout(&self.owner, request, READ_TIMEOUT)
+            .await;
         self.has_failed.fetch_or(reply.is_none(), Relaxed);
         reply
     }

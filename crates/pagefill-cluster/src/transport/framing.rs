@@ -22,7 +22,7 @@ const MAX_FRAMES_PER_FLUSH: usize = 64;
 const MORE_FRAGMENTS_FLAG: u64 = 1 << 63;
 /// A frame with this call id asks the client to send its further calls on a new connection.
 pub(super) const GO_AWAY_CALL_ID: u64 = 0;
-/// Set in the id of a call whose reply may be split. An earlier release only echoes it.
+/// Set in the id of every call, since `0fdca77` splits no reply without it.
 pub(super) const ACCEPTS_FRAGMENTS_FLAG: u64 = 1 << 62;
 
 /// Sends each numbered message of `outgoing`, and passes each incoming one to `receive`, until either side ends.
@@ -82,7 +82,7 @@ pub(super) fn interleave_replies(
         while large_replies.is_empty() || bytes_since_fragment < FRAGMENT_BYTES {
             match replies.poll_recv(context) {
                 Poll::Ready(Some((call_id, reply))) => {
-                    if reply.len() <= FRAGMENT_BYTES || call_id & ACCEPTS_FRAGMENTS_FLAG == 0 {
+                    if reply.len() <= FRAGMENT_BYTES {
                         bytes_since_fragment += reply.len();
                         return Poll::Ready(Some((call_id, reply)));
                     }
@@ -130,8 +130,8 @@ mod tests {
     use super::*;
 
     /// Sends replies of `sizes`, each once the earlier ones have filled the connection's buffer.
-    /// Returns their indexes in order of arrival, and the frame count.
-    async fn transfer_replies(sizes: &[usize], flag: u64) -> (Vec<usize>, usize) {
+    /// Returns their indexes in order of arrival.
+    async fn transfer_replies(sizes: &[usize]) -> Vec<usize> {
         let create_reply = |size| Bytes::from_iter((0..size).map(|_| fastrand::u8(..)));
         let expected: Vec<_> = sizes.iter().copied().map(create_reply).collect();
         let (server, client) = tokio::io::duplex(1024);
@@ -141,42 +141,35 @@ mod tests {
             interleave_replies(replies),
             |_, _| {},
         ));
-        for (call_id, reply) in (flag..).zip(&expected) {
+        for (call_id, reply) in (0..).zip(&expected) {
             sender.send((call_id, reply.clone())).unwrap();
             assert!(futures::poll!(&mut send).is_pending());
         }
         drop(sender);
-        let (mut indexes, mut frame_count) = (Vec::new(), 0);
+        let mut indexes = Vec::new();
         let mut partial_replies = PartialReplies::default();
         let receive = exchange_frames(client, futures::stream::pending(), |call_id, frame| {
-            frame_count += 1;
             if let Some(reply) = partial_replies.add_frame(call_id, frame) {
-                let index = (call_id - flag) as usize;
+                let index = call_id as usize;
                 assert!(reply == expected[index]);
                 indexes.push(index);
             }
         });
         tokio::try_join!(send, receive).unwrap();
-        (indexes, frame_count)
+        indexes
     }
 
     #[tokio::test]
     async fn smaller_replies_overtake_a_large_one() {
         let sizes = [10 * FRAGMENT_BYTES, FRAGMENT_BYTES + 1, 0, FRAGMENT_BYTES];
-        let (indexes, _) = transfer_replies(&sizes, ACCEPTS_FRAGMENTS_FLAG).await;
+        let indexes = transfer_replies(&sizes).await;
         assert_eq!(indexes, [2, 3, 1, 0]);
     }
 
     #[tokio::test]
     async fn small_replies_do_not_starve_a_large_one() {
         let sizes = [3, 1, 1, 1].map(|count| count * FRAGMENT_BYTES);
-        let (indexes, _) = transfer_replies(&sizes, ACCEPTS_FRAGMENTS_FLAG).await;
+        let indexes = transfer_replies(&sizes).await;
         assert_eq!(indexes, [1, 2, 0, 3]);
-    }
-
-    #[tokio::test]
-    async fn replies_to_an_earlier_release_are_whole() {
-        let result = transfer_replies(&[3 * FRAGMENT_BYTES, 1], 0).await;
-        assert_eq!(result, (vec![0, 1], 2));
     }
 }

@@ -3,15 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use pagefill_cluster::{ErrorKind, Node, Operation, RequestError, VersionRange};
+use pagefill_cluster::{ErrorKind, Node, Operation, RequestError};
 use pagefill_format::{Durability, TenantName};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    crashes::{Cluster, Process, SETTLING_TIME, STALL_DURATION},
+    crashes::{Cluster, SETTLING_TIME, STALL_DURATION},
     small_server::{PAGE_MEMORY, start_small_server},
     streams::Stream,
-    support::{Network, start_cluster},
+    support::start_cluster,
 };
 
 #[tokio::test(start_paused = true)]
@@ -258,50 +258,4 @@ async fn outage_just_after_the_upload_of_a_large_commit_does_not_stop_the_tenant
     let sql = "SELECT sum(length(hex(body))) / 2 FROM item";
     let response = cluster.execute(0, sql).await.unwrap();
     assert!(response.contains("\"5000003\""), "{response}");
-}
-
-/// Starts three servers, of which server 0 has only version 2, and a replicated tenant.
-async fn start_mixed_cluster() -> Cluster {
-    let (directory, tenant) = (tempfile::tempdir().unwrap(), "app".parse().unwrap());
-    let (network, mut processes) = (Arc::new(Network::default()), Vec::new());
-    for address in ["0", "1", "2"].map(str::to_owned) {
-        let versions = VersionRange {
-            min: 2,
-            max: if address == "0" { 2 } else { 3 },
-        };
-        let node = network.start_node(directory.path(), &address, versions);
-        processes.push(Process {
-            node: node.await.unwrap(),
-            address,
-            data_directory: Default::default(),
-        });
-    }
-    let cluster = Cluster {
-        network,
-        processes,
-        tenant,
-        directory,
-    };
-    cluster.create_tenant(Durability::Replicated).await;
-    cluster
-}
-
-#[tokio::test(start_paused = true)]
-async fn uploaded_commit_needs_no_record_once_the_peer_of_version_2_is_replaced() {
-    let mut cluster = start_mixed_cluster().await;
-    cluster.insert_rows(1, 1).await;
-    cluster.crash_servers(&[0]);
-    cluster.start_server(0, None).await;
-    sleep(3 * SETTLING_TIME).await;
-    let [owner, ..] = cluster.get_group(1).await;
-    commit_at_start_of_outage(&cluster, owner).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn uploaded_commit_needs_its_record_while_a_peer_may_have_version_2() {
-    let cluster = start_mixed_cluster().await;
-    let [owner, ..] = cluster.get_group(0).await;
-    assert_ne!(owner, 0);
-    let result = commit_at_start_of_outage(&cluster, owner).await;
-    assert_eq!(result.unwrap_err().kind, ErrorKind::OutcomeUnknown);
 }

@@ -1,19 +1,23 @@
-//! Rolling upgrades between a release of version 2 and one of versions 2 and 3. Time is virtual.
+//! Rolling upgrades between a release of version 3 and one of versions 3 and 4. Time is virtual.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use object_store::throttle::ThrottleConfig;
-use pagefill_cluster::{Node, Operation, StartError, VersionError, VersionRange};
+use pagefill_cluster::{Node, StartError, VersionError, VersionRange};
 use pagefill_format::{Durability, TenantName};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::support::{Network, execute_sql, start_cluster};
+use crate::{
+    crashes::{Cluster, Process},
+    support::{Network, execute_sql, start_cluster},
+};
 
-const OLD: VersionRange = VersionRange { min: 2, max: 2 };
-const NEW: VersionRange = VersionRange { min: 2, max: 3 };
+const OBSOLETE: VersionRange = VersionRange { min: 2, max: 2 };
+const OLD: VersionRange = VersionRange { min: 3, max: 3 };
+const NEW: VersionRange = VersionRange { min: 3, max: 4 };
 /// Several refreshes of the membership.
 const SETTLING_TIME: Duration = Duration::from_secs(20);
 
@@ -87,22 +91,22 @@ async fn write_version_rises_after_the_last_upgrade_and_no_request_fails() {
         restart(2, "2", NEW).await;
         take_message_versions(&network);
         sleep(SETTLING_TIME).await;
-        assert_eq!(take_message_versions(&network), [2, 3].into());
-        assert_eq!(list_write_versions(), [2].into());
+        assert_eq!(take_message_versions(&network), [3, 4].into());
+        assert_eq!(list_write_versions(), [3].into());
 
         restart(3, "3", NEW).await;
         take_message_versions(&network);
         sleep(SETTLING_TIME).await;
-        assert_eq!(take_message_versions(&network), [3].into());
-        assert_eq!(list_write_versions(), [3].into());
+        assert_eq!(take_message_versions(&network), [4].into());
+        assert_eq!(list_write_versions(), [4].into());
 
         let error = network.start_node(directory.path(), "4", OLD).await.err();
         let message = error.unwrap().to_string();
         assert!(
-            message.contains("too old for the cluster: the write version is 3"),
+            message.contains("too old for the cluster: the write version is 4"),
             "{message}"
         );
-        let too_new = VersionRange { min: 4, max: 5 };
+        let too_new = VersionRange { min: 5, max: 6 };
         let error = network
             .start_node(directory.path(), "4", too_new)
             .await
@@ -154,38 +158,101 @@ async fn old_server_that_joins_during_a_raise_is_refused_or_prevents_it() {
             node.shut_down().await;
         }
     }
-    assert_eq!(outcomes, [(false, 3), (true, 2)].into());
+    assert_eq!(outcomes, [(false, 4), (true, 3)].into());
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_probe_is_not_sent_to_a_peer_of_version_2() {
-    // A message of version 2 ends with the tenant's name and the index of its `TenantRequest` variant.
-    const PROBE_WRITE: &[u8] = b"app\x10";
-    const PROBE_PREFIX_READS: &[u8] = b"app\x13";
-    let directory = tempfile::tempdir().unwrap();
-    let (network, mut nodes) = start_cluster(directory.path(), 1).await;
-    let (owner, tenant) = (nodes[0].clone(), "app".parse().unwrap());
-    owner.tenants.create_tenant(&tenant).await.unwrap();
-    (execute_sql(&owner, &tenant, "CREATE TABLE item (body)").await).unwrap();
-    for id in ["1", "2"] {
-        nodes.push(network.start_node(directory.path(), id, OLD).await.unwrap());
+async fn bucket_of_an_unsupported_write_version_opens_once_its_servers_have_stopped() {
+    for is_crash in [false, true] {
+        let cluster = Cluster::start_with_versions(OBSOLETE).await;
+        cluster.insert_rows(0, 2).await;
+        let (network, directory) = (cluster.network.clone(), cluster.directory.path().to_owned());
+        let error = network.start_node(&directory, "new", NEW).await.err();
+        assert!(
+            matches!(
+                error,
+                Some(StartError::Version(VersionError::TooNew { .. }))
+            ),
+            "{error:?}"
+        );
+        cluster.insert_rows(0, 1).await;
+
+        match is_crash {
+            true => cluster.crash_servers(&[0]),
+            false => cluster.processes[0].node.shut_down().await,
+        }
+        let node = network.start_node(&directory, "new", NEW).await.unwrap();
+        assert_eq!(node.versions.get_write_version(), NEW.min);
+        let response = execute_sql(&node, &cluster.tenant, "SELECT count(*) FROM item").await;
+        assert!(response.unwrap().contains(r#""value":"3""#));
+        let error = network.start_node(&directory, "old", OBSOLETE).await.err();
+        assert!(
+            matches!(
+                error,
+                Some(StartError::Version(VersionError::TooOld { .. }))
+            ),
+            "{error:?}"
+        );
     }
-    let operation = Operation::SetDurability(Durability::Replicated);
-    owner
-        .tenants
-        .run_operation(&tenant, operation)
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_joins_a_release_that_has_not_raised_its_initial_write_version() {
+    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
+    let released = VersionRange { min: 2, max: 3 };
+    let old = network
+        .start_node(directory.path(), "old", released)
+        .await
+        .unwrap();
+    assert_eq!(old.versions.get_write_version(), 2);
+    let new = network
+        .start_node(directory.path(), "new", NEW)
         .await
         .unwrap();
     sleep(SETTLING_TIME).await;
-    network.stores.lock()["0"].config_mut(|config| config.wait_list_per_call = 100 * SETTLING_TIME);
-    tokio::spawn(async move { owner.shut_down().await });
-    sleep(SETTLING_TIME).await;
-    let was_sent =
-        |suffix| (network.messages.lock().iter()).any(|(_, bytes)| bytes.ends_with(suffix));
     assert_eq!(
-        [PROBE_WRITE, PROBE_PREFIX_READS].map(was_sent),
-        [true, false]
+        [old, new].map(|node| node.versions.get_write_version()),
+        [3, 3]
     );
-    let status = nodes[1].status.get_tenant_status(&tenant).await.unwrap();
-    assert_ne!(status.owner.unwrap(), "0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_of_version_4_does_not_begin_after_its_deadline() {
+    // `Request::DescribeNode`, and one field: a timeout of 1 s.
+    const BODY: &[u8] = b"\x03\x01\x01\x03\x02\x01\0";
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 2).await;
+    let messages = network.messages.lock().clone();
+    let (_, recorded) = messages.iter().find(|(address, _)| address == "0").unwrap();
+    let header = postcard::from_bytes::<(u64, u64, u32)>(recorded).unwrap();
+    let message = [&postcard::to_stdvec(&header).unwrap(), BODY].concat();
+    // `Ok(Response::Reply(_))` with `Reply::Node`, and with `Reply::Failed`.
+    for (delay_ms, expected) in [(999, [0, 2, 13]), (1000, [0, 2, 2])] {
+        let response = nodes[0].handle_message(message.clone().into());
+        sleep(Duration::from_millis(delay_ms)).await;
+        assert_eq!(response.await[..3], expected, "{delay_ms}");
+    }
+}
+
+impl Cluster {
+    /// Starts one server, and creates a tenant.
+    async fn start_with_versions(versions: VersionRange) -> Self {
+        let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
+        let process = Process {
+            node: network
+                .start_node(directory.path(), "0", versions)
+                .await
+                .unwrap(),
+            address: "0".to_owned(),
+            data_directory: Default::default(),
+        };
+        let cluster = Self {
+            network,
+            processes: vec![process],
+            tenant: "app".parse().unwrap(),
+            directory,
+        };
+        cluster.create_tenant(Durability::Bucket).await;
+        cluster
+    }
 }

@@ -10,7 +10,7 @@ use pagefill_sql::Access;
 use serde::Deserialize;
 
 use crate::buffer_budget::Reservation;
-use crate::{ApiError, Backend, BufferBudget, ErrorKind, RequestError};
+use crate::{ApiError, Backend, BufferBudget, ErrorKind};
 
 #[derive(Clone)]
 pub(crate) struct BufferedBackend {
@@ -45,10 +45,9 @@ impl BufferedBackend {
         if grant.access == Access::ReadOnly || !pipeline.may_commit().await {
             return Err(refusal);
         }
-        Err(ApiError::from(RequestError {
-            kind: ErrorKind::OutcomeUnknown,
-            message: format!("the request has run, but its response was dropped: {refusal}"),
-        }))
+        Err(ApiError::from(ErrorKind::OutcomeUnknown.with_message(
+            format!("the request has run, but its response was dropped: {refusal}"),
+        )))
     }
 }
 

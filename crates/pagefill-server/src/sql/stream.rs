@@ -15,7 +15,7 @@ use tokio::io::AsyncBufRead;
 use super::BufferedBackend;
 use super::cursor_file::CursorFile;
 use crate::buffer_budget::{Reservation, attach_reservation};
-use crate::{ApiError, ErrorKind, RequestError};
+use crate::{ApiError, ErrorKind};
 
 /// A cursor that has committed nothing runs this often if its stream is lost between its chunks.
 const MAX_CURSOR_RUN_COUNT: usize = 3;
@@ -193,10 +193,9 @@ pub(super) fn report_spool_error(error: io::Error) -> LostResult {
 
 /// The backend has run the request, so this error cannot say that it was not applied.
 pub(super) fn report_invalid_response(cause: impl Display) -> ApiError {
-    ApiError::from(RequestError {
-        kind: ErrorKind::OutcomeUnknown,
-        message: format!("the response of the tenant's server is invalid: {cause}"),
-    })
+    ApiError::from(ErrorKind::OutcomeUnknown.with_message(format!(
+        "the response of the tenant's server is invalid: {cause}"
+    )))
 }
 
 fn convert_cursor_error(error: Error) -> ApiError {
@@ -208,7 +207,7 @@ fn convert_cursor_error(error: Error) -> ApiError {
         _ => return ApiError::new(StatusCode::BAD_REQUEST, "CURSOR_FAILED", error.message),
     };
     let message = error.message;
-    RequestError { kind, message }.into()
+    kind.with_message(message).into()
 }
 
 impl From<ApiError> for Error {

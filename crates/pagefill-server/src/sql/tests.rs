@@ -65,15 +65,14 @@ impl Backend for SqliteBackend {
             drop(self.new_stream_gate.read().await);
         }
         if let Some(kind) = self.next_error.lock().take() {
-            let message = "injected".into();
-            return Err(RequestError { kind, message });
+            let message = "injected";
+            return Err(kind.with_message(message));
         }
         let mut sessions = self.sessions.lock();
         let mut session = match pipeline.baton.unwrap_or_default().stream {
-            Some((epoch, _)) => sessions.remove(&epoch).ok_or(RequestError {
-                kind: ErrorKind::StreamExpired,
-                message: "expired".into(),
-            })?,
+            Some((epoch, _)) => sessions
+                .remove(&epoch)
+                .ok_or(ErrorKind::StreamExpired.with_message("expired"))?,
             None => {
                 let connection =
                     rusqlite::Connection::open(self.directory.path().join(tenant.as_str()));

@@ -15,10 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     error::{ErrorKind, RequestError},
     failover::takeover::{TakeoverCause, Takeovers},
-    message::{
-        route::Route,
-        wire::{Message, Rejection},
-    },
+    message::{envelope::Rejection, route::Route, wire::Message},
     replication::replica::Replica,
     transport::Lane,
 };

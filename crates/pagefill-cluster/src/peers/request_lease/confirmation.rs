@@ -23,7 +23,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    message::wire::{Message, Rejection, Response, ReturnPath},
+    message::{
+        envelope::Rejection,
+        wire::{Message, Response, ReturnPath},
+    },
     peers::{
         Peers,
         request_lease::{LEASE_DURATION, LeaseState, LeaseTable, RENEWAL_INTERVAL, RequestLease},

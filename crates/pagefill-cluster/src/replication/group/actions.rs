@@ -82,13 +82,11 @@ impl Replication {
         answer
     }
 
-    /// `members` are those of the tenant's groups. A peer's version is known once it has replied.
-    fn read_clock(&self, members: &[NodeIdentity]) -> Now {
+    fn read_clock(&self) -> Now {
         Now {
             // Read first, so that a pause in between cannot make an expired lease look live.
             time: self.process.started_at.elapsed(),
             has_bucket_lease: self.process.bucket_lease.is_live(),
-            may_have_old_peers: (members.iter()).any(|member| self.peers.get_version(member) < 3),
         }
     }
 
@@ -160,10 +158,7 @@ impl GroupDriver {
         };
         let replica = state.replica.upgrade();
         let mut is_damaged = false;
-        for action in state
-            .machine
-            .step(event, replication.read_clock(&state.members))
-        {
+        for action in state.machine.step(event, replication.read_clock()) {
             match (action, &replica) {
                 (Action::ApplyEntries(entries), Some(replica)) => {
                     is_damaged |= !apply_entries(replica, &entries)

@@ -1,0 +1,227 @@
+//! Encodes a peer message and its response.
+//!
+//! A message is a `Header`, a `Message` and a list of tagged fields. A response is a
+//! `Result<Response, Rejection>` and such a list. `Header` and `Rejection` are encoded alike in all
+//! versions, so that any two servers can negotiate one.
+//!
+//! A receiver skips the tags that it does not know, and answers a variant that it does not know with
+//! an error. So a new optional field, or a new variant at the end of an enum, needs no new version.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    message::{
+        version3,
+        wire::{LeaseTerm, Message, Response, encode_message},
+    },
+    version::VersionRange,
+};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub receiver_incarnation: u64,
+    pub sender_incarnation: u64,
+    /// The protocol version of the message and of its response.
+    pub version: u32,
+}
+
+/// Why the receiver did nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Rejection {
+    /// The addressed incarnation has ended.
+    WrongIncarnation,
+    /// The receiver supports only these versions.
+    UnsupportedVersion(VersionRange),
+    /// The sender has no record in the receiver's bucket.
+    OtherBucket,
+    /// The receiver cannot read its bucket to find the sender's record.
+    Unverified,
+    /// The receiver's worker threads are not running, or its start has not ended.
+    Stalled,
+}
+
+/// A tag is never used for anything else.
+mod tag {
+    pub const LEASE_TERM: u32 = 1;
+    pub const TOKEN_KEY_ID: u32 = 2;
+    pub const TIMEOUT: u32 = 3;
+    pub const LEASE_CLOCK: u32 = 4;
+    pub const ERROR_CAUSE: u32 = 5;
+}
+
+/// What accompanies a message.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct MessageFields {
+    pub lease_term: Option<LeaseTerm>,
+    /// For how much longer the sender waits for the response.
+    pub timeout: Option<Duration>,
+}
+
+/// Each tag with the encoding of its value.
+#[derive(Default, Serialize, Deserialize)]
+struct FieldList(Vec<(u32, Bytes)>);
+
+impl FieldList {
+    fn with_field(mut self, tag: u32, value: Option<impl Serialize>) -> Self {
+        (self.0).extend(value.map(|value| (tag, encode_message(&value))));
+        self
+    }
+
+    fn decode_field<T: DeserializeOwned>(&self, tag: u32) -> postcard::Result<Option<T>> {
+        let field = self.0.iter().find(|(other, _)| *other == tag);
+        (field.map(|(_, bytes)| postcard::from_bytes(bytes))).transpose()
+    }
+}
+
+pub(crate) fn encode_request(header: Header, message: &Message, fields: &MessageFields) -> Bytes {
+    if header.version == version3::VERSION {
+        return version3::encode_request(header, message, fields);
+    }
+    let list = FieldList::default()
+        .with_field(tag::LEASE_TERM, fields.lease_term.as_ref())
+        .with_field(tag::TOKEN_KEY_ID, message.get_token_key_id())
+        .with_field(tag::TIMEOUT, fields.timeout);
+    encode_message(&(header, message, list))
+}
+
+/// `body` follows the header.
+pub(crate) fn decode_request(
+    version: u32,
+    body: &[u8],
+) -> postcard::Result<(Message, MessageFields)> {
+    if version == version3::VERSION {
+        return version3::decode_request(body);
+    }
+    let (mut message, list): (Message, FieldList) = postcard::from_bytes(body)?;
+    message.set_token_key_id(list.decode_field(tag::TOKEN_KEY_ID)?);
+    let fields = MessageFields {
+        lease_term: list.decode_field(tag::LEASE_TERM)?,
+        timeout: list.decode_field(tag::TIMEOUT)?,
+    };
+    Ok((message, fields))
+}
+
+/// `lease_clock` is the present reading of this server's `LeaseClock`.
+pub(crate) fn encode_response(
+    version: u32,
+    result: Result<Response, Rejection>,
+    lease_clock: Duration,
+) -> Bytes {
+    let Ok(mut response) = result else {
+        return encode_message(&result);
+    };
+    if version == version3::VERSION {
+        return version3::encode_response(response, lease_clock);
+    }
+    let cause = response.get_error_mut().and_then(|error| error.cause);
+    let list = FieldList::default()
+        .with_field(tag::LEASE_CLOCK, Some(lease_clock))
+        .with_field(tag::ERROR_CAUSE, cause);
+    encode_message(&(Ok::<_, Rejection>(response), list))
+}
+
+/// Also returns the reading of the peer's `LeaseClock`, which a rejection lacks.
+pub(crate) fn decode_response(
+    version: u32,
+    bytes: &[u8],
+) -> postcard::Result<(Result<Response, Rejection>, Option<Duration>)> {
+    let (result, trailer) = postcard::take_from_bytes(bytes)?;
+    let Ok(mut response) = result else {
+        return Ok((result, None));
+    };
+    let lease_clock = if version == version3::VERSION {
+        version3::convert_response(&mut response);
+        postcard::from_bytes(trailer).ok()
+    } else {
+        let list: FieldList = postcard::from_bytes(trailer)?;
+        if let Some(error) = response.get_error_mut() {
+            // A later release may have more causes. Its kind and message stand without one.
+            error.cause = list.decode_field(tag::ERROR_CAUSE).unwrap_or_default();
+        }
+        list.decode_field(tag::LEASE_CLOCK)?
+    };
+    Ok((Ok(response), lease_clock))
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefill_format::RequestId;
+
+    use super::*;
+    use crate::error::{ErrorCause, ErrorKind, RequestError};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn decode_error(version: u32, bytes: &[u8]) -> RequestError {
+        let (result, lease_clock) = decode_response(version, bytes).unwrap();
+        assert_eq!(lease_clock, Some(SECOND));
+        result.unwrap().get_error_mut().unwrap().clone()
+    }
+
+    #[test]
+    fn only_version_4_carries_the_timeout() {
+        let fields = MessageFields {
+            lease_term: Some(LeaseTerm {
+                request_id: RequestId::generate(),
+                deadline: 2 * SECOND,
+                return_path: None,
+            }),
+            timeout: Some(SECOND),
+        };
+        for (version, expected) in [(3, None), (4, Some(SECOND))] {
+            let header = Header {
+                receiver_incarnation: 1,
+                sender_incarnation: 2,
+                version,
+            };
+            let bytes = encode_request(header, &Message::RenewLease, &fields);
+            let (_, body) = postcard::take_from_bytes::<Header>(&bytes).unwrap();
+            let (_, actual) = decode_request(version, body).unwrap();
+            assert_eq!(actual.lease_term.unwrap().deadline, 2 * SECOND);
+            assert_eq!(actual.timeout, expected);
+        }
+    }
+
+    #[test]
+    fn fields_and_causes_of_a_later_release_are_skipped() {
+        let create_list = || FieldList::default().with_field(1000, Some("unknown"));
+        let list = create_list().with_field(tag::TIMEOUT, Some(SECOND));
+        let (_, fields) = decode_request(4, &encode_message(&(Message::Ping, list))).unwrap();
+        assert_eq!(fields.timeout, Some(SECOND));
+
+        let response = Response::from_error(ErrorKind::Overloaded.with_message("full"));
+        let list = create_list()
+            .with_field(tag::ERROR_CAUSE, Some(1000u32))
+            .with_field(tag::LEASE_CLOCK, Some(SECOND));
+        let error = decode_error(4, &encode_message(&(Ok::<_, Rejection>(response), list)));
+        assert_eq!((error.kind, error.cause), (ErrorKind::Overloaded, None));
+    }
+
+    #[test]
+    fn cause_survives_whatever_the_message() {
+        for version in [3, 4] {
+            for cause in [None, Some(ErrorCause::ResponseLost)] {
+                let error = RequestError {
+                    cause,
+                    ..ErrorKind::OutcomeUnknown.with_message("any")
+                };
+                let bytes = encode_response(version, Ok(Response::from_error(error)), SECOND);
+                assert_eq!(decode_error(version, &bytes).cause, cause, "{version}");
+            }
+        }
+    }
+
+    #[test]
+    fn lost_response_has_the_encoding_of_0fdca77_in_version_3() {
+        let expected = b"\0\x02\x02\x06\x30the write was applied, but its response was lost\x01\0";
+        let error = decode_error(3, expected);
+        assert_eq!(error.cause, Some(ErrorCause::ResponseLost));
+        assert_eq!(
+            encode_response(3, Ok(Response::from_error(error)), SECOND),
+            &expected[..]
+        );
+    }
+}
