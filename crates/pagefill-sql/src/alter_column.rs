@@ -10,10 +10,10 @@ use pagefill_hrana::{Error, Stmt};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{OptionalExtension, ffi};
 
+use crate::executor::Executor;
 use crate::lexer::{
     ParsedStatement, Token, is_any_keyword, list_tokens, starts_with_keywords, unquote_name,
 };
-use crate::statement::Executor;
 use crate::table::{TableColumns, is_autoincrement, quote_name};
 
 /// The keywords that can continue a column's PRIMARY KEY or UNIQUE clause.

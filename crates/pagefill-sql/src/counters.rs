@@ -11,9 +11,9 @@ use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 
+use crate::executor::Executor;
 use crate::lexer::{ParsedStatement, StatementKind};
 use crate::sandbox::Sandbox;
-use crate::statement::Executor;
 
 /// Counts that stand for a stream's unset one while a write runs. A statement of a trigger can change
 /// as many rows as the first, and then the write runs again with the second.

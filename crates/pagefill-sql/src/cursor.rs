@@ -9,7 +9,7 @@ use pagefill_hrana::{Col, CommitState, CursorChunk, CursorEntry, Error, Value};
 use pagefill_scratch::{SpooledFile, TemporarySpace};
 
 use crate::LostResult;
-use crate::statement::RowSink;
+use crate::executor::RowSink;
 
 /// A chunk ends with the line that contains this offset. A result that fits uses no file.
 const CHUNK_BYTES: usize = 1 << 20;

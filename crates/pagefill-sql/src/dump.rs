@@ -19,8 +19,8 @@ pub(crate) use self::load::DumpStatement;
 use self::load::{CREATE_STAT4_SQL, LOCK_SQL, UNLOCK_SQL};
 use self::virtual_table::VirtualTable;
 use crate::cursor::SpoolWriter;
+use crate::executor::{Executor, RowCounts, catch_allocation_failure};
 use crate::lexer::{is_any_keyword, split_tokens};
-use crate::statement::{Executor, RowCounts, catch_allocation_failure};
 use crate::table::{TableColumns, is_autoincrement, quote_name};
 
 /// Each object, with the stage in which it is created. An FTS4 table can take its columns from a table or a view.

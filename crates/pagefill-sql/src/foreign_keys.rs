@@ -21,11 +21,11 @@ use rusqlite::ffi;
 
 use self::drop_table::DroppedParents;
 use self::key::{ForeignKey, list_foreign_keys};
+use crate::executor::Executor;
 use crate::lexer::{
     ParsedStatement, StatementKind, is_any_keyword, list_tokens, split_tokens,
     starts_with_keywords, unquote_name,
 };
-use crate::statement::Executor;
 
 /// Whether an UPDATE of the column `?2` of the table `?1` can change a child key, and a parent key.
 const UPDATED_KEYS_SQL: &str = r#"

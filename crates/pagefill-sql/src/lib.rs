@@ -5,12 +5,11 @@
 
 mod allocation_guard;
 mod alter_column;
-mod arguments;
 mod client_patterns;
-mod columns;
 mod counters;
 mod cursor;
 mod dump;
+mod executor;
 mod expected_transaction;
 mod failure;
 mod foreign_keys;
@@ -18,12 +17,10 @@ mod intent;
 mod limits;
 mod pacing;
 mod profile;
-mod quoted_names;
 mod read_log;
 mod sandbox;
 mod schema_cache;
 mod session;
-mod statement;
 mod stored_sql;
 mod stream_effects;
 mod string_functions;
@@ -41,6 +38,7 @@ pub use client_patterns::{
     make_transaction_atomic,
 };
 pub use counters::{Counters, SetZeros};
+pub use executor::RowCounts;
 pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use failure::{FileFailure, LostResult, OverdueCause};
 pub use intent::{
@@ -52,7 +50,6 @@ pub use profile::ClientProfile;
 pub use sandbox::Access;
 pub use schema_cache::SchemaSource;
 pub use session::Session;
-pub use statement::RowCounts;
 pub use stored_sql::StoredSql;
 pub use stream_effects::StreamEffects;
 pub use temporary_file::TemporaryFile;

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use pagefill_hrana::{Changes, Col, Error, Stmt, Value};
 
 use crate::Counters;
-use crate::statement::RowSink;
+use crate::executor::RowSink;
 
 /// The statements run again under the write lock, which these limits keep to about 10 ms.
 const MAX_BYTES: u64 = 1 << 20;

@@ -14,7 +14,7 @@ use rusqlite::{Connection, ffi};
 use serde::{Deserialize, Serialize};
 
 use crate::allocation_guard::clear_deadline;
-use crate::columns::decode_text;
+use crate::executor::decode_text;
 use crate::foreign_keys::TableWrites;
 use crate::lexer::is_any_keyword;
 use crate::pacing::Pacer;

@@ -10,8 +10,8 @@
 use pagefill_hrana::Error;
 use rusqlite::{StatementStatus, TransactionState};
 
+use crate::executor::Executor;
 use crate::lexer::ParsedStatement;
-use crate::statement::Executor;
 use crate::table::quote_name;
 
 /// The committed schema, as the database file sees it without opening a snapshot for SQLite.

@@ -1,32 +1,29 @@
 //! One Hrana stream: a connection and the state that its requests share.
 
 mod close;
+mod results;
+mod speculation;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use bytesize::ByteSize;
 use pagefill_hrana::{
-    Batch, BatchCond, BatchResult, Changes, Col, CommitState, CursorEntry, Error, SqlSource,
-    SqlText, Stmt, StmtResult, StreamRequest, StreamResponse, StreamResult, Value,
+    Changes, CommitState, Error, SqlSource, SqlText, Stmt, StreamRequest, StreamResponse,
+    StreamResult,
 };
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
 use self::close::Position;
-use crate::client_patterns::check_wrapped_batch;
+use self::results::{check_response_size, estimate_column_bytes};
 use crate::cursor::{SpoolReader, SpoolWriter};
-use crate::expected_transaction::evaluate_condition;
-use crate::lexer::{ParsedStatement, StatementKind};
-use crate::statement::{Executor, RowCounts, RowSink, get_single_statement};
+use crate::executor::{Executor, RowCounts, RowSink, get_single_statement};
+use crate::lexer::ParsedStatement;
 use crate::{
     Access, ClientProfile, Counters, FileFailure, Limits, OverdueCause, SchemaSource, StoredSql,
 };
-
-/// What remains of each error message once the response has reached its limit.
-const SHORT_MESSAGE_BYTES: usize = 128;
 
 pub struct Session {
     executor: Executor,
@@ -90,57 +87,6 @@ impl Session {
         self.executor.enforce_transaction_timeout();
         self.response_bytes = 0;
         self.execute_pipeline(requests)
-    }
-
-    /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
-    /// need. Ignores batch conditions and errors, skips every other kind of statement, and rolls
-    /// back. The connection's page and schema caches keep what the VFS returned.
-    pub fn speculate(
-        &mut self,
-        requests: &[StreamRequest],
-        stored: &StoredSql,
-        should_stop: Arc<dyn Fn() -> bool + Send + Sync>,
-    ) {
-        let counters = self.get_counters();
-        let executor = &mut self.executor;
-        executor.access = Access::ReadWrite;
-        executor.sandbox.lock().pacer = Default::default();
-        executor.sandbox.lock().should_stop = Some(should_stop.clone());
-        let mut has_written = false;
-        stored.visit_statements(requests, |sql, stmt| {
-            for statement in sql.iter_statements().take_while(|_| !should_stop()) {
-                match statement.kind {
-                    StatementKind::Read => {}
-                    StatementKind::RowWrite | StatementKind::SchemaWrite => {
-                        if !std::mem::replace(&mut has_written, true) {
-                            let _ = executor.set_lenient(true);
-                        }
-                        // An error in an earlier statement may have ended the transaction.
-                        if executor.connection.is_autocommit()
-                            && executor.run_internal_sql("BEGIN").is_err()
-                        {
-                            continue;
-                        }
-                    }
-                    _ => continue,
-                }
-                let _ = executor.execute_statement(statement, stmt, None);
-            }
-        });
-        if has_written && !executor.connection.is_autocommit() && !should_stop() {
-            // A full-text index writes its pending terms at a commit, and at a savepoint too.
-            let _ = executor.run_internal_sql("SAVEPOINT flush");
-        }
-        let is_restored = !has_written
-            || executor
-                .roll_back()
-                .and(executor.set_lenient(false))
-                .is_ok();
-        let mut sandbox = executor.sandbox.lock();
-        sandbox.should_stop = None;
-        sandbox.is_connection_modified |= !is_restored;
-        drop(sandbox);
-        self.set_counters(counters);
     }
 
     /// Returns a flag that is set while every write statement of the transaction is a DELETE.
@@ -354,159 +300,5 @@ impl Session {
             self.uncommitted_writes.push(self.position);
         }
         result
-    }
-
-    /// Counts `error` toward max-response-size.
-    fn charge_error(&mut self, mut error: Error) -> Error {
-        if self.response_bytes > self.executor.limits.max_response_size.as_u64() {
-            error = error.truncate_message(SHORT_MESSAGE_BYTES);
-        }
-        self.response_bytes += error.message.len() as u64;
-        error
-    }
-
-    fn collect_result(&mut self, stmt: &Stmt) -> Result<StmtResult, Error> {
-        let mut collector = RowCollector {
-            result: StmtResult::default(),
-            response_bytes: self.response_bytes,
-            max_size: self.executor.limits.max_response_size,
-        };
-        let space = check_response_size(collector.response_bytes, collector.max_size);
-        collector.result.changes = self.run_stmt(stmt, &mut collector, space)?;
-        self.response_bytes = collector.response_bytes;
-        Ok(collector.result)
-    }
-
-    /// Calls `run_step` with the index of each step whose condition holds; it returns whether the
-    /// step succeeded. Fails only before the first step.
-    fn run_batch(
-        &mut self,
-        batch: &Batch,
-        mut run_step: impl FnMut(&mut Self, usize, &Stmt) -> bool,
-    ) -> Result<(), Error> {
-        for (index, step) in batch.steps.iter().enumerate() {
-            step.condition
-                .iter()
-                .try_for_each(|condition| validate_condition(condition, index))?;
-        }
-        if self.executor.profile == ClientProfile::Hrana {
-            check_wrapped_batch(batch, &self.stored_sql)?;
-        }
-        let mut outcomes = Vec::with_capacity(batch.steps.len());
-        for (index, step) in batch.steps.iter().enumerate() {
-            let is_enabled = step.condition.as_ref().is_none_or(|condition| {
-                evaluate_condition(condition, &outcomes, !self.is_in_transaction())
-            });
-            self.position.1 = Some(index);
-            outcomes.push(is_enabled.then(|| run_step(self, index, &step.stmt)));
-        }
-        Ok(())
-    }
-
-    fn collect_batch_result(&mut self, batch: &Batch) -> Result<BatchResult, Error> {
-        let step_count = batch.steps.len();
-        let mut result = BatchResult {
-            step_results: vec![None; step_count],
-            step_errors: vec![None; step_count],
-        };
-        self.run_batch(batch, |session, index, stmt| {
-            match session.collect_result(stmt) {
-                Ok(step_result) => result.step_results[index] = Some(step_result),
-                Err(error) => result.step_errors[index] = Some(session.charge_error(error)),
-            }
-            result.step_errors[index].is_none()
-        })?;
-        Ok(result)
-    }
-
-    fn spool_batch(&mut self, batch: &Batch) -> Result<SpoolReader, Error> {
-        let mut writer = SpoolWriter::new(self.executor.limits.max_cursor_size);
-        let commit_count = self.executor.sandbox.lock().commit_count;
-        self.run_batch(batch, |session, step, stmt| {
-            if writer.has_failed() {
-                return false;
-            }
-            writer.step = step;
-            let (step_offset, space) = (writer.get_length(), writer.check_space(0));
-            let entry = match session.run_stmt(stmt, &mut writer, space) {
-                Ok(changes) => CursorEntry::StepEnd(changes),
-                Err(mut error) => {
-                    // A client that stops at the first RETURNING row would never see the error.
-                    let sql = session.stored_sql.resolve(&stmt.source);
-                    if sql.is_ok_and(|sql| sql.get_first_statement().kind.is_write()) {
-                        writer.discard_from(step_offset);
-                    }
-                    if writer.check_space(error.message.len()).is_err() {
-                        error = error.truncate_message(SHORT_MESSAGE_BYTES);
-                    }
-                    CursorEntry::StepError { step, error }
-                }
-            };
-            writer.write_entry(&entry);
-            matches!(entry, CursorEntry::StepEnd(_))
-        })?;
-        let commit_state = match self.executor.sandbox.lock().commit_count > commit_count {
-            true => CommitState::Committed,
-            false => CommitState::NotCommitted,
-        };
-        writer.into_reader(commit_state)
-    }
-
-    fn read_chunk(&mut self, mut spool: SpoolReader) -> Result<StreamResponse, Error> {
-        let chunk = spool.read_chunk()?;
-        self.spool = (!chunk.is_last).then_some(spool);
-        Ok(StreamResponse::CursorChunk(chunk))
-    }
-}
-
-/// Checks that `condition` refers only to steps before `step_index`.
-fn validate_condition(condition: &BatchCond, step_index: usize) -> Result<(), Error> {
-    match condition {
-        BatchCond::Ok { step } | BatchCond::Error { step } if *step >= step_index => {
-            let message = format!(
-                "the condition of step {step_index} refers to step {step}, which does not precede it"
-            );
-            Err(Error::new("BATCH_COND_INVALID", message))
-        }
-        BatchCond::Not { cond } => validate_condition(cond, step_index),
-        BatchCond::And { conds } | BatchCond::Or { conds } => conds
-            .iter()
-            .try_for_each(|condition| validate_condition(condition, step_index)),
-        _ => Ok(()),
-    }
-}
-
-fn estimate_column_bytes(cols: &[Col]) -> u64 {
-    cols.iter()
-        .map(|col| (32 + col.name.len() + col.decltype.as_ref().map_or(0, String::len)) as u64)
-        .sum()
-}
-
-fn check_response_size(response_bytes: u64, max_size: ByteSize) -> Result<(), Error> {
-    if response_bytes > max_size.as_u64() {
-        let message =
-            format!("the result exceeds max-response-size {max_size}; use LIMIT or a cursor");
-        return Err(Error::new("RESPONSE_TOO_LARGE", message));
-    }
-    Ok(())
-}
-
-struct RowCollector {
-    result: StmtResult,
-    response_bytes: u64,
-    max_size: ByteSize,
-}
-
-impl RowSink for RowCollector {
-    fn set_columns(&mut self, cols: Vec<Col>) {
-        self.response_bytes += estimate_column_bytes(&cols);
-        self.result.cols = cols;
-    }
-
-    fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
-        self.response_bytes += row.iter().map(Value::estimate_bytes).sum::<u64>();
-        check_response_size(self.response_bytes, self.max_size)?;
-        self.result.rows.push(row);
-        Ok(())
     }
 }

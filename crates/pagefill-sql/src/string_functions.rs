@@ -18,8 +18,8 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ffi};
 
 use self::pattern::Syntax;
+use crate::executor::Executor;
 use crate::sandbox::Sandbox;
-use crate::statement::Executor;
 
 /// A function checks for an interrupt each time that it has compared this many bytes.
 const BYTES_PER_INTERRUPT_CHECK: usize = 4096;

@@ -9,10 +9,10 @@ use std::time::Instant;
 use pagefill_hrana::{Changes, Error, Stmt};
 use rusqlite::TransactionState as LockState;
 
+use crate::executor::{Executor, RowSink};
 use crate::lexer::{ParsedStatement, StatementKind, classify_statement, is_any_keyword};
 use crate::pragma::PragmaKind;
 use crate::read_log::{ReadLog, ResultHasher};
-use crate::statement::{Executor, RowSink};
 use crate::{Access, ClientProfile, HeapReserveScope};
 
 pub(crate) struct TransactionState {

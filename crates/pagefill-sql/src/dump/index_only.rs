@@ -15,7 +15,7 @@ use super::postings::{PostingWriter, Record, SELECT_SQL, decode_positions, repor
 use super::virtual_table::VirtualTable;
 use super::{format_definition, format_schema_update};
 use crate::cursor::SpoolWriter;
-use crate::statement::catch_allocation_failure;
+use crate::executor::catch_allocation_failure;
 
 /// Tokens that one document gets in addition to its own, where the index has only the table's total.
 const MAX_PADDING_COUNT: u64 = 1 << 16;

@@ -6,8 +6,8 @@ use rusqlite::{Connection, OptionalExtension};
 
 use super::declaration::Declaration;
 use super::{SCHEMA_UPDATE_PARTS, SHELL_COMMENT};
+use crate::executor::Executor;
 use crate::lexer::split_tokens;
-use crate::statement::Executor;
 
 /// These are for the `sqlite3` shell, and are followed by [`SHELL_COMMENT`]. A tenant skips them.
 pub(super) const UNLOCK_SQL: &str = "PRAGMA writable_schema=ON";

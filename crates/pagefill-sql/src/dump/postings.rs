@@ -4,7 +4,7 @@ use pagefill_hrana::Error;
 use rusqlite::{Connection, Statement};
 
 use super::declaration::{Declaration, Module};
-use crate::statement::catch_allocation_failure;
+use crate::executor::catch_allocation_failure;
 use crate::table::quote_name;
 
 /// A later row replaces an earlier one for the same term and document. `positions` is empty if the

@@ -11,7 +11,7 @@ use super::literal::append_literal;
 use super::postings::DROP_SQL;
 use super::{check_name, format_definition, write_rows};
 use crate::cursor::SpoolWriter;
-use crate::statement::{RowCounts, catch_allocation_failure};
+use crate::executor::{RowCounts, catch_allocation_failure};
 use crate::table::quote_name;
 
 /// Sorting the entries of a larger index by document would take minutes.

@@ -14,8 +14,8 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ffi};
 
 use super::key::{ForeignKey, list_foreign_keys};
+use crate::executor::{Executor, RowSink};
 use crate::lexer::{ParsedStatement, list_tokens, starts_with_keywords, unquote_name};
-use crate::statement::{Executor, RowSink};
 
 /// Bounds a transaction's memory. Further missing parents fail the commit, as new ones do.
 const MAX_OLDER_ORPHAN_COUNT: usize = 1 << 20;

@@ -7,7 +7,7 @@ use pagefill_hrana::Error;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
-use crate::statement::catch_allocation_failure;
+use crate::executor::catch_allocation_failure;
 use crate::table::quote_name;
 
 /// The name and the collation of each column of the primary key of table `?1` in schema `?2`.

@@ -1,0 +1,62 @@
+//! Runs a pipeline without effect, for run-ahead.
+
+use std::sync::Arc;
+
+use pagefill_hrana::StreamRequest;
+
+use super::Session;
+use crate::lexer::StatementKind;
+use crate::{Access, StoredSql};
+
+impl Session {
+    /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
+    /// need. Ignores batch conditions and errors, skips every other kind of statement, and rolls
+    /// back. The connection's page and schema caches keep what the VFS returned.
+    pub fn speculate(
+        &mut self,
+        requests: &[StreamRequest],
+        stored: &StoredSql,
+        should_stop: Arc<dyn Fn() -> bool + Send + Sync>,
+    ) {
+        let counters = self.get_counters();
+        let executor = &mut self.executor;
+        executor.access = Access::ReadWrite;
+        executor.sandbox.lock().pacer = Default::default();
+        executor.sandbox.lock().should_stop = Some(should_stop.clone());
+        let mut has_written = false;
+        stored.visit_statements(requests, |sql, stmt| {
+            for statement in sql.iter_statements().take_while(|_| !should_stop()) {
+                match statement.kind {
+                    StatementKind::Read => {}
+                    StatementKind::RowWrite | StatementKind::SchemaWrite => {
+                        if !std::mem::replace(&mut has_written, true) {
+                            let _ = executor.set_lenient(true);
+                        }
+                        // An error in an earlier statement may have ended the transaction.
+                        if executor.connection.is_autocommit()
+                            && executor.run_internal_sql("BEGIN").is_err()
+                        {
+                            continue;
+                        }
+                    }
+                    _ => continue,
+                }
+                let _ = executor.execute_statement(statement, stmt, None);
+            }
+        });
+        if has_written && !executor.connection.is_autocommit() && !should_stop() {
+            // A full-text index writes its pending terms at a commit, and at a savepoint too.
+            let _ = executor.run_internal_sql("SAVEPOINT flush");
+        }
+        let is_restored = !has_written
+            || executor
+                .roll_back()
+                .and(executor.set_lenient(false))
+                .is_ok();
+        let mut sandbox = executor.sandbox.lock();
+        sandbox.should_stop = None;
+        sandbox.is_connection_modified |= !is_restored;
+        drop(sandbox);
+        self.set_counters(counters);
+    }
+}
