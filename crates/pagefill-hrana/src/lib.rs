@@ -1,6 +1,7 @@
 //! The messages, values and errors of the Hrana protocol in JSON, and the classification of
 //! SQL text, for servers and clients.
 
+mod decode;
 mod error;
 pub mod lexer;
 pub mod pragma;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::decode::{ConditionFields, RequestFields, StmtFields};
 use crate::{CommitState, Error, SqlText, Value};
 
 /// The HTTP header, with the value `NAME/VERSION`, by which a client asks for SQLite's own behavior.
@@ -21,7 +22,7 @@ pub struct PipelineResponse {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
+#[serde(tag = "type", rename_all = "snake_case", try_from = "RequestFields")]
 pub enum StreamRequest {
     Close,
     Execute {
@@ -120,12 +121,13 @@ impl From<&str> for SqlSource {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StmtFields")]
 pub struct Stmt {
     #[serde(flatten)]
     pub source: SqlSource,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub args: Vec<Value>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub named_args: Vec<NamedArg>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub want_rows: Option<bool>,
@@ -181,7 +183,7 @@ pub struct BatchStep {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
+#[serde(tag = "type", rename_all = "snake_case", try_from = "ConditionFields")]
 pub enum BatchCond {
     Ok { step: usize },
     Error { step: usize },

@@ -66,7 +66,9 @@ impl Serialize for Value {
         fields.serialize_field("type", &kind)?;
         match self {
             Self::Null => Ok(()),
-            Self::Integer { value } => fields.serialize_field("value", &format_args!("{value}")),
+            Self::Integer { value } => {
+                fields.serialize_field("value", itoa::Buffer::new().format(*value))
+            }
             Self::Float { value } => match *value {
                 f64::INFINITY => fields.serialize_field("value", "Infinity"),
                 f64::NEG_INFINITY => fields.serialize_field("value", "-Infinity"),
@@ -94,6 +96,7 @@ enum Kind {
 
 /// The fields of an encoded value. Unlike a tagged enum, a struct is parsed without a buffer.
 #[derive(Deserialize)]
+#[serde(expecting = "a value object")]
 struct Fields {
     #[serde(rename = "type")]
     kind: Kind,
