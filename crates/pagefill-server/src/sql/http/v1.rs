@@ -5,7 +5,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::{Batch, BatchStep, Error, Stmt, StreamRequest};
-use pagefill_sql::{Boundary, StreamEffects, find_discarded_state, make_transaction_atomic};
+use pagefill_sql::{
+    Boundary, ClientProfile, StreamEffects, find_discarded_state, make_transaction_atomic,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -48,8 +50,10 @@ pub(super) async fn serve_batch(
     State(state): State<AppState>,
     mut request: Authorized<BatchRequest>,
 ) -> Result<Response, ApiError> {
-    let is_atomic =
-        make_transaction_atomic(&mut request.body.batch) || is_never_committed(&request.body.batch);
+    // A native client's statements autocommit after an `OR ROLLBACK` has ended their transaction.
+    let is_atomic = make_transaction_atomic(&mut request.body.batch)
+        || (request.grant.profile == ClientProfile::Hrana
+            && is_never_committed(&request.body.batch));
     let convert_body = |BatchRequest { batch }| StreamRequest::Batch { batch };
     run_request(state, request, convert_body, is_atomic).await
 }
