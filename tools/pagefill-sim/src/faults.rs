@@ -110,7 +110,7 @@ pub fn draw_fault_duration() -> Duration {
 }
 
 impl Cluster {
-    fn impair_links(
+    pub fn impair_links(
         &self,
         fault: LinkFault,
         duration: Duration,

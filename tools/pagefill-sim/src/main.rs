@@ -16,6 +16,7 @@ mod failover;
 mod faults;
 mod lifecycle;
 mod liveness;
+mod lost_router;
 mod memory;
 mod network;
 mod overload;

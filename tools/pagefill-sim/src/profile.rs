@@ -41,6 +41,8 @@ pub enum Profile {
     ServerLoss,
     /// The members of a replicated group lose their disks in turn, during and after its rebuild
     GroupRebuild,
+    /// Routers are lost while their writes wait, and the next read must settle each
+    LostRouters,
     /// Hundreds of tenants open at once
     OpenBurst,
     /// The store is slow or throttles for every server, and no tenant may move
@@ -117,6 +119,7 @@ impl Profile {
             | Self::StoreCutoff
             | Self::ServerLoss
             | Self::GroupRebuild
+            | Self::LostRouters
             | Self::OpenBurst
             | Self::StoreOverload => {
                 if draw_chance(0.2) {

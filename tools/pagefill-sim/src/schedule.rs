@@ -159,6 +159,7 @@ async fn run_scenario(directory: PathBuf, profile: Profile, has_thread_delays: b
         Profile::StoreCutoff => cluster.run_store_cutoff(has_thread_delays).await?,
         Profile::ServerLoss => cluster.run_server_loss().await?,
         Profile::GroupRebuild => cluster.run_group_rebuild().await?,
+        Profile::LostRouters => cluster.run_lost_routers().await?,
         Profile::DiskOutage => cluster.run_disk_outage().await?,
         Profile::StoreOverload => cluster.run_store_overload().await?,
         Profile::OpenBurst => cluster.run_open_burst().await?,

@@ -57,6 +57,21 @@ fn disk_losses_during_and_after_a_rebuild_lose_no_commit() {
     run_simulator(&["run", "--profile=group-rebuild", "--count=16"]);
 }
 
+#[test]
+fn read_settles_the_write_of_a_lost_router() {
+    let output = run_simulator(&["run", "--profile=lost-routers", "--count=100"]);
+    let report = String::from_utf8(output.stdout).unwrap();
+    for kind in [
+        "write failed CONNECTION_LOST",
+        "write failed OUTCOME_UNKNOWN",
+    ] {
+        assert!(
+            report.contains(kind),
+            "no event of kind {kind:?} in:\n{report}"
+        );
+    }
+}
+
 /// The clients of seed 745 continue for over `MAX_RECOVERY_TIME` after the last restart.
 #[test]
 fn loss_of_every_log_explains_errors_after_the_recovery_time() {
