@@ -98,17 +98,19 @@ def execute_case(declared: DeclaredCase, temporary_directory: Path, log_director
     }
     timeout = max(MIN_TIMEOUT_SECONDS, 3 * declared.resources.seconds)
     python = os.environ.get("CLIENT_PYTHON", sys.executable)
-    # `timeout` starts a process group, and stays its leader.
-    command = ["timeout", "--verbose", "--kill-after=30", str(timeout), python, declared.script_path]
+    # `timeout` forwards the signal at the runner's death to the case's process group.
+    command = ["setpriv", "--pdeathsig=TERM", "timeout", "--verbose", "--kill-after=30", str(timeout)]
     output_path = case_directory / "case-output.log"
     started_at, peak_bytes = time.monotonic(), 0
     with open(output_path, "wb") as output_file:
         process = subprocess.Popen(
-            command + declared.case.flags.split(),
+            [*command, python, declared.script_path, *declared.case.flags.split()],
             env=os.environ | variables,
             stdin=subprocess.DEVNULL,
             stdout=output_file,
             stderr=subprocess.STDOUT,
+            # Linux divides the CPU between sessions first, so a case with many threads cannot starve the others.
+            start_new_session=True,
         )
     while not os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
         peak_bytes = max(peak_bytes, measure_process_tree_bytes(process.pid) + measure_directory_bytes(case_directory))
