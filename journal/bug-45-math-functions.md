@@ -7,3 +7,5 @@
 - **Fix:** call the C library, and follow SQLite's rules for the base of `log` and for numeric text.
 - **Tests:** `math_functions_have_the_results_of_sqlite` in `crates/pagefill-sql/tests/session/dialect.rs`.
 - **Cost:** an existing index on one of these functions needs `REINDEX`.
+
+The server now builds SQLite with `SQLITE_ENABLE_MATH_FUNCTIONS`, and its own implementation is deleted. The test passed unchanged.

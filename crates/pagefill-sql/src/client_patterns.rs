@@ -112,8 +112,8 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
     let advice = match name {
         "" => "use the client's transaction or batch function",
         "foreign_keys" => {
-            "send it in one script with the statements that need it, or omit it: DROP TABLE alone \
-             leaves child rows in place"
+            "send it in one script with the statements that need it, or omit it: a table that is \
+             rebuilt in one transaction keeps its child rows"
         }
         _ => "send it in one script with the statements that need it",
     };
