@@ -26,6 +26,7 @@
 - **Fix:** no pragma changes `DROP TABLE`. Its commit fails if a row that had a parent has lost it. Outside a transaction the statement gets one of its own. `KnexRestore`, the name `_knex_temp_alter` and the temporary write of bug 210 are gone.
 - **`PRAGMA foreign_keys = OFF` checks nothing,** as in SQLite. Prisma's migrations drop and rename in separate autocommitted statements, so they commit orphans for a moment.
 - **Older orphans.** A file that was written with foreign keys off often has some, and its rebuilds must work. Before the drop, the server hashes the values that already have no parent. Counting them instead lets a repaired orphan hide a new one, and rowids do not exist in every table.
+- **A wrong first version** kept the hashes of a table's first drop. After `DELETE FROM parent; DROP TABLE parent; ROLLBACK TO s`, they excused every orphan of a second drop. A model-run fuzzer found that in 1 of 12,000 transactions (`tests/cases/sql/drop_table_after_rollback_commits_orphans.py`). A value is now excused only if it had no parent at every drop.
 - **Not `PRAGMA foreign_key_check`:** it scans for every key of the child, reports no values, and fails for the whole table if one key lacks a unique index. One anti-join for each key replaces it. It must use the collation of the primary key's index, which can differ from the column's.
 - **Rejected:** SQLite's own count, through an implicit `DELETE` with deferred keys and no actions. A `RENAME` never subtracts from that count, so the scan is still needed, and the `DELETE` is quadratic if the child key has no index.
 - **Cost:** a rebuild scans each child table twice, where it scanned none.

@@ -6,8 +6,9 @@ use rusqlite::{Connection, OptionalExtension};
 
 use super::declaration::Declaration;
 use super::{SCHEMA_UPDATE_PARTS, SHELL_COMMENT};
-use crate::executor::Executor;
+use crate::executor::{Executor, catch_allocation_failure};
 use crate::lexer::split_tokens;
+use crate::table::quote_name;
 
 /// These are for the `sqlite3` shell, and are followed by [`SHELL_COMMENT`]. A tenant skips them.
 pub(super) const UNLOCK_SQL: &str = "PRAGMA writable_schema=ON";
@@ -46,11 +47,9 @@ fn is_tokenizer_change(old_sql: &str, new_sql: &str) -> bool {
     old_sql.is_some() && old_sql == new_sql
 }
 
-fn list_columns(connection: &Connection, table: &str) -> Result<Vec<(String, i64)>, Error> {
-    let mut statement =
-        connection.prepare("SELECT name, hidden FROM pragma_table_xinfo(?, 'main')")?;
-    let columns = statement.query_map([table], |row| row.try_into())?;
-    Ok(columns.collect::<Result<_, _>>()?)
+fn count_columns(connection: &Connection, table: &str) -> Result<usize, Error> {
+    let sql = format!("SELECT * FROM main.{}", quote_name(table));
+    Ok(connection.prepare(&sql)?.column_count())
 }
 
 fn report_denial() -> Error {
@@ -70,17 +69,21 @@ impl Executor {
             return Ok(());
         }
         self.check_write_access()?;
-        let query = format!(
-            "SELECT rowid, name, sql, ({sql}), type = 'table' AND rootpage = 0 FROM main.sqlite_schema
-             WHERE name = ({name}) ORDER BY rowid DESC LIMIT 1"
-        );
+        // The expressions are the client's, so they must not be part of the query that reads the schema.
+        let (name, new_sql): (String, String) = self.run_queries(|connection| {
+            let query = format!("SELECT ({name}), ({sql})");
+            Ok(catch_allocation_failure(|| {
+                connection.query_one(&query, [], |row| row.try_into())
+            })??)
+        })?;
         let object = self.run_queries(|connection| {
+            let query = "SELECT rowid, sql, type = 'table' AND rootpage = 0 FROM main.sqlite_schema
+                         WHERE name = ? ORDER BY rowid DESC LIMIT 1";
             Ok(connection
-                .query_one(&query, [], |row| row.try_into())
+                .query_one(query, [&name], |row| row.try_into())
                 .optional()?)
         })?;
-        let (rowid, name, old_sql, new_sql, is_virtual): (i64, String, String, String, bool) =
-            object.ok_or_else(report_denial)?;
+        let (rowid, old_sql, is_virtual): (i64, String, bool) = object.ok_or_else(report_denial)?;
         // Unlike the shell, a tenant has kept the CRLF in the definition.
         if split_tokens(&old_sql).eq(split_tokens(&new_sql)) {
             return Ok(());
@@ -92,11 +95,11 @@ impl Executor {
         {
             return Err(report_denial());
         }
-        let old_columns = self.run_queries(|connection| list_columns(connection, &name))?;
+        let old_column_count = self.run_queries(|connection| count_columns(connection, &name))?;
         let result = self.replace_definition(rowid, &new_sql).and_then(|()| {
             // SQLite now opens the table, which shows whether it takes the tokenizer for a column.
-            let is_same_table =
-                self.run_queries(|connection| list_columns(connection, &name))? == old_columns;
+            let is_same_table = self.run_queries(|connection| count_columns(connection, &name))?
+                == old_column_count;
             is_same_table.then_some(()).ok_or_else(report_denial)
         });
         if result.is_err() {

@@ -68,6 +68,11 @@ impl<'a> VirtualTable<'a> {
             rowid_name,
             shadow_tables,
         };
+        if table.declaration.module == Module::Fts5 && !table.declaration.is_index_only() {
+            // FTS5 notices a missing tokenizer only when it needs one.
+            let sql = format!("SELECT 1 FROM {}('a') WHERE rowid = 0", table.format_name());
+            connection.prepare(&sql)?.exists([])?;
+        }
         // A query does not return the locale of a value.
         let has_locales = table.declaration.get_value("locale") == Some("1")
             && !table.declaration.is_index_only();

@@ -33,11 +33,11 @@ impl DroppedParents {
         parent: &str,
         keys: &[ForeignKey],
     ) -> Result<(), Error> {
-        // At a second drop, the orphans may be those of the first.
-        if keys.is_empty() || self.0.contains_key(parent) {
+        if keys.is_empty() {
             return Ok(());
         }
-        let recorded_count: usize = self.0.values().map(|hashes| hashes.len()).sum();
+        let others = self.0.iter().filter(|(name, _)| *name != parent);
+        let recorded_count: usize = others.map(|(_, hashes)| hashes.len()).sum();
         let mut hashes = HashSet::new();
         for key in keys {
             _ = key.visit_orphans(connection, |hash| {
@@ -47,6 +47,10 @@ impl DroppedParents {
                 hashes.insert(hash);
                 ControlFlow::Continue(())
             })?;
+        }
+        // The orphans at either of two drops can be new: the first leaves some, and ROLLBACK TO can undo their cause.
+        if let Some(earlier_hashes) = self.0.get(parent) {
+            hashes.retain(|hash| earlier_hashes.contains(hash));
         }
         self.0.insert(parent.to_owned(), hashes.into());
         Ok(())

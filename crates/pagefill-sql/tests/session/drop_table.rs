@@ -35,6 +35,8 @@ fn drop_that_orphans_a_row_fails_whatever_precedes_it() {
             "SAVEPOINT s; DROP TABLE t; RELEASE s",
             "BEGIN; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY); DROP TABLE t; COMMIT",
             "BEGIN; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY); ALTER TABLE t RENAME TO u; COMMIT",
+            "BEGIN; SAVEPOINT s; PRAGMA defer_foreign_keys = ON; UPDATE t SET id = id + 5; DROP TABLE t;
+             ROLLBACK TO s; DROP TABLE t; COMMIT",
             "BEGIN; DROP TABLE t; ALTER TABLE child RENAME TO other; COMMIT",
             "BEGIN; ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT * FROM old; DROP TABLE old; COMMIT",
         ] {

@@ -294,6 +294,8 @@ fn index_that_no_documents_reproduce_is_copied_for_the_shell_only() {
         "CREATE VIRTUAL TABLE search USING fts5(body, content='');
          INSERT INTO search (rowid, body) VALUES (1, 'lazy page fill'), (2, 'page');
          INSERT INTO search (search, rowid, body) VALUES ('delete', 1, 'lazy')",
+        "CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search VALUES ('page'); PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = replace(sql, 'body', 'body, tokenize=missing') WHERE name = 'search'",
         "CREATE VIRTUAL TABLE search USING fts5(body, locale=1); INSERT INTO search VALUES (fts5_locale('en', 'page'))",
     ] {
         let database = Database::new();
@@ -334,7 +336,8 @@ fn statements_of_a_dump_can_only_change_a_tokenizer() {
     run_script(
         &mut session,
         "CREATE VIRTUAL TABLE five USING fts5(a, content=''); CREATE VIRTUAL TABLE four USING fts4(a, content='');
-         CREATE VIRTUAL TABLE stored USING fts5(a)",
+         CREATE VIRTUAL TABLE stored USING fts5(a);
+         CREATE VIRTUAL TABLE terse USING fts5(a, content='', detail=none)",
     );
     let read_schema = || query_rows(&database.connect(), "SELECT * FROM sqlite_schema");
     let expected_schema = read_schema();
@@ -370,6 +373,10 @@ fn statements_of_a_dump_can_only_change_a_tokenizer() {
         five("fts5(a, content='', tokenize=porter/*\0*/)"),
         five("fts5(a, content='', tokenize=$a(,detail=none))"),
         five("fts5(a, content='', tokenize=porter); DROP TABLE t"),
+        // The expression would supply the row that the check reads, and so drop `detail=none`.
+        "UPDATE sqlite_schema SET sql=0), 0 FROM main.sqlite_schema WHERE 0 UNION ALL
+         SELECT rowid, name, replace(sql, 'detail', 'tok'), (replace(sql, 'detail=none', 'tok=porter') \
+         WHERE rowid=(SELECT max(rowid) FROM sqlite_schema WHERE name='terse') /* dump */".to_owned(),
         "UPDATE sqlite_schema SET rootpage = 1".to_owned(),
         "DELETE FROM five_data".to_owned(),
         "DELETE FROM four_segdir".to_owned(),
