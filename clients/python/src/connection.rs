@@ -12,7 +12,7 @@ use pyo3::types::PyIterator;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::{ProgrammingError, convert_error};
-use crate::operation::{Operation, Output, Task, is_paused, run_blocking};
+use crate::operation::{Operation, Output, Task, block_on, is_paused, run_blocking};
 use crate::process::Executor;
 use crate::statement::Statement;
 use crate::values::Adapter;
@@ -376,11 +376,8 @@ impl Drop for Connection {
         };
         if session.executor.is_async() {
             runtime.spawn(core.close());
-        } else if tokio::runtime::Handle::try_current().is_ok() {
-            // The garbage collector is running on the background thread, which must not block.
-            std::thread::spawn(|| runtime.block_on(core.close()));
         } else {
-            Python::attach(|py| py.detach(|| runtime.block_on(core.close())));
+            Python::attach(|py| block_on(py, runtime, core.close()));
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use pagefill_client::QueryResult;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
@@ -52,6 +52,20 @@ pub fn is_paused(connection_id: usize) -> bool {
     PAUSED_IDS.with_borrow(|ids| ids.contains(&connection_id))
 }
 
+/// Runs `future` without the GIL.
+pub fn block_on<T: Send>(
+    py: Python<'_>,
+    runtime: &Runtime,
+    future: impl Future<Output = T> + Send,
+) -> T {
+    let run = || runtime.block_on(future);
+    py.detach(|| match Handle::try_current() {
+        // A finalizer can run on the background thread of asyncio, where `block_on` would panic.
+        Ok(_) => std::thread::scope(|scope| scope.spawn(run).join().unwrap()),
+        Err(_) => run(),
+    })
+}
+
 /// A signal handler's exception, such as `KeyboardInterrupt`, drops `operation`.
 pub fn run_blocking(
     py: Python<'_>,
@@ -61,7 +75,7 @@ pub fn run_blocking(
 ) -> PyResult<Py<PyAny>> {
     loop {
         let slice = async { timeout(SIGNAL_CHECK_INTERVAL, &mut operation).await };
-        if let Ok(outcome) = py.detach(|| runtime.block_on(slice)) {
+        if let Ok(outcome) = block_on(py, runtime, slice) {
             return convert_outcome(py, outcome);
         }
         PAUSED_IDS.with_borrow_mut(|ids| ids.push(connection_id));

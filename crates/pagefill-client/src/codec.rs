@@ -134,10 +134,14 @@ pub(crate) fn decode_response(
     request: &Request,
     response: &Response<Bytes>,
 ) -> Result<Reply, Failure> {
-    match response.status() {
-        StatusCode::OK if request.is_cursor => decode_cursor(request, response.body()),
-        StatusCode::OK => decode_pipeline(request, response.body()),
-        _ => Err(decode_error(response)),
+    if response.status() != StatusCode::OK {
+        return Err(decode_error(response));
+    }
+    // One validation of the whole body is faster than one for each string.
+    let body = str::from_utf8(response.body()).map_err(Failure::from_invalid_response)?;
+    match request.is_cursor {
+        true => decode_cursor(request, body),
+        false => decode_pipeline(request, body),
     }
 }
 
@@ -168,9 +172,9 @@ fn decode_error(response: &Response<Bytes>) -> Failure {
     }
 }
 
-fn decode_pipeline(request: &Request, body: &[u8]) -> Result<Reply, Failure> {
+fn decode_pipeline(request: &Request, body: &str) -> Result<Reply, Failure> {
     let PipelineBody { baton, mut results } =
-        serde_json::from_slice(body).map_err(Failure::from_invalid_response)?;
+        serde_json::from_str(body).map_err(Failure::from_invalid_response)?;
     let is_complete = results.len() == request.item_count;
     let is_autocommit = match results.pop().filter(|_| is_complete) {
         // `0fdca77` reports the failure of a whole request as that of each entry.
@@ -196,7 +200,7 @@ fn decode_pipeline(request: &Request, body: &[u8]) -> Result<Reply, Failure> {
     }
 }
 
-fn decode_cursor(request: &Request, body: &[u8]) -> Result<Reply, Failure> {
+fn decode_cursor(request: &Request, body: &str) -> Result<Reply, Failure> {
     let step_count = request.item_count;
     let mut result = RequestResult {
         step_results: (0..step_count).map(|_| None).collect(),
@@ -204,7 +208,7 @@ fn decode_cursor(request: &Request, body: &[u8]) -> Result<Reply, Failure> {
         ..RequestResult::default()
     };
     let (mut baton, mut open_step) = (None, None);
-    for line in serde_json::Deserializer::from_slice(body).into_iter() {
+    for line in serde_json::Deserializer::from_str(body).into_iter() {
         let line: CursorLine = line.map_err(Failure::from_invalid_response)?;
         match (line.r#type, &mut open_step) {
             (None, None) if baton.is_none() => baton = line.baton,

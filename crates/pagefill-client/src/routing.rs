@@ -15,11 +15,13 @@ use crate::codec::{Failure, Reply, decode_response};
 use crate::config::{Endpoint, Origin};
 use crate::request::Request;
 use crate::tls::is_tls_error;
-use crate::transport::Transport;
+use crate::transport::{Socket, Transport};
 use crate::{Config, Error};
 
 /// Applies while the request has another server to try.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A tenant that is unavailable is so through every server, and each one may wait before it says so.
+const MAX_SEND_COUNT: usize = 3;
 /// After a server has failed, connections prefer other servers for this long.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 
@@ -79,14 +81,19 @@ impl Router {
         deadline: Instant,
     ) -> Result<Reply, Failure> {
         let (endpoints, body) = (self.order_endpoints(), request.encode_body(baton));
-        let (mut attempt_index, mut may_have_run) = (0, false);
+        let (mut attempt_index, mut send_count, mut may_have_run) = (0, 0, false);
         loop {
             let endpoint = endpoints[attempt_index % endpoints.len()];
             let has_alternative = attempt_index + 1 < endpoints.len();
-            let attempt = self.send_to(endpoint, request, body.clone(), deadline, has_alternative);
-            let mut failure = match attempt.await {
-                Ok(reply) => return Ok(reply),
-                Err(failure) => failure,
+            let mut failure = match self.connect(endpoint, deadline, has_alternative).await {
+                Ok(socket) => {
+                    send_count += 1;
+                    match (self.exchange(endpoint, socket, request, body.clone(), deadline)).await {
+                        Ok(reply) => return Ok(reply),
+                        Err(failure) => failure,
+                    }
+                }
+                Err(error) => Failure::not_run(error),
             };
             may_have_run |= failure.may_have_run;
             let is_server_fault = failure.may_have_run
@@ -98,8 +105,8 @@ impl Router {
                 let mut avoided_until = self.servers.avoided_until.lock().unwrap();
                 avoided_until.insert(endpoint.origin.clone(), Instant::now() + AVOIDANCE_PERIOD);
             }
-            let has_attempt =
-                has_alternative || (failure.may_have_run && attempt_index < endpoints.len());
+            let has_attempt = send_count < MAX_SEND_COUNT
+                && (has_alternative || (failure.may_have_run && attempt_index < endpoints.len()));
             let is_safe = is_repeatable || !may_have_run;
             if !(is_server_fault && has_attempt && is_safe) || Instant::now() >= deadline {
                 failure.may_have_run = may_have_run;
@@ -109,51 +116,53 @@ impl Router {
         }
     }
 
-    async fn send_to(
+    async fn connect(
+        &self,
+        Endpoint { origin, .. }: &Endpoint,
+        deadline: Instant,
+        has_alternative: bool,
+    ) -> Result<Box<dyn Socket>, Error> {
+        let transport = &self.servers.transport;
+        if let Some(socket) = transport.take_idle_socket(origin) {
+            return Ok(socket);
+        }
+        let deadline = match has_alternative {
+            true => deadline.min(Instant::now() + CONNECT_TIMEOUT),
+            false => deadline,
+        };
+        let (code, cause) = match timeout_at(deadline, Box::pin(transport.connect(origin))).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) if is_tls_error(&error) => ("TLS_FAILED", error.to_string()),
+            Ok(Err(error)) => ("UNAVAILABLE", error.to_string()),
+            Err(_) => ("TIMEOUT", "the timeout has passed".to_owned()),
+        };
+        Err(Error::new(
+            code,
+            format!("cannot connect to {origin}: {cause}"),
+        ))
+    }
+
+    async fn exchange(
         &self,
         endpoint: &Endpoint,
+        socket: Box<dyn Socket>,
         request: &Request,
         body: Bytes,
         deadline: Instant,
-        has_alternative: bool,
     ) -> Result<Reply, Failure> {
         let (transport, origin) = (&self.servers.transport, &endpoint.origin);
-        let started_at = Instant::now();
-        let report_timeout = |action| {
-            let duration = started_at.elapsed();
-            let message = format!("timeout after {duration:.1?} while {action} {origin}");
-            Error::new("TIMEOUT", message)
-        };
-        let socket = match transport.take_idle_socket(origin) {
-            Some(socket) => socket,
-            None => {
-                let deadline = match has_alternative {
-                    true => deadline.min(started_at + CONNECT_TIMEOUT),
-                    false => deadline,
-                };
-                let result = timeout_at(deadline, Box::pin(transport.connect(origin))).await;
-                let result = result.map_err(|_| report_timeout("connecting to"));
-                result.map_err(Failure::not_run)?.map_err(|error| {
-                    let code = match is_tls_error(&error) {
-                        true => "TLS_FAILED",
-                        false => "UNAVAILABLE",
-                    };
-                    let message = format!("cannot connect to {origin}: {error}");
-                    Failure::not_run(Error::new(code, message))
-                })?
-            }
-        };
         let http_request = self.build_http_request(endpoint, request, body);
-        let exchange = transport.send_request(origin, socket, http_request);
-        let error = match timeout_at(deadline, exchange).await {
+        let response = transport.send_request(origin, socket, http_request);
+        let (code, cause) = match timeout_at(deadline, response).await {
             Ok(Ok(response)) => return decode_response(request, &response),
-            Ok(Err(error)) => {
-                let cause = error.source().unwrap_or(&error);
-                Error::new("UNAVAILABLE", format!("no response from {origin}: {cause}"))
-            }
-            Err(_) => report_timeout("waiting for"),
+            Ok(Err(error)) => ("UNAVAILABLE", error.source().unwrap_or(&error).to_string()),
+            Err(_) => (
+                "TIMEOUT",
+                format!("the timeout is {:?}", self.config.timeout),
+            ),
         };
-        Err(Failure::possibly_run(error))
+        let message = format!("no response from {origin}: {cause}");
+        Err(Failure::possibly_run(Error::new(code, message)))
     }
 
     fn build_http_request(

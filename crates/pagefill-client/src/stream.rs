@@ -191,6 +191,9 @@ impl Stream {
             let cause = Error::new("CANCELLED", "a request was cancelled");
             self.transaction = Transaction::abort(None, &report_failure(cause, true));
         }
+        if transaction_baton.is_none() {
+            self.release_abandoned_transaction().await;
+        }
         let deadline = Instant::now() + self.router.config.timeout;
         let result = match &transaction_baton {
             Some(baton) => {
@@ -257,7 +260,6 @@ impl Stream {
         effects: &Effects,
         deadline: Instant,
     ) -> Result<Reply, Failure> {
-        self.release_abandoned_transaction().await;
         let mut restart_count = 0;
         loop {
             let attempt = async {

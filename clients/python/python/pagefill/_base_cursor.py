@@ -3,6 +3,7 @@
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
+from threading import get_ident
 from typing import Any, Generic, TypeVar
 
 from ._base_connection import (
@@ -26,6 +27,9 @@ from ._rows import (
     is_row_class,
 )
 
+# Marks the end of the rows, as a `row_factory` may return None.
+NO_ROW = object()
+
 ConnectionT = TypeVar("ConnectionT", bound=BaseConnection)
 
 
@@ -43,6 +47,8 @@ class BaseCursor(Generic[ConnectionT]):
     _rows: Iterator[tuple[Any, ...]] = iter(())
     _converters: Mapping[int, Converter] = {}
     _has_invalid_text = False
+    # Whether the cursor is open and has a result in which no value needs a conversion.
+    _has_plain_rows = False
     arraysize = 1
 
     def __init__(self, connection: ConnectionT, /) -> None:
@@ -93,11 +99,12 @@ class BaseCursor(Generic[ConnectionT]):
         if not self._is_closed:
             self._get_native()
         self._connection._get_native()
-        self._is_closed, self._rows = True, iter(())
+        self._is_closed, self._rows, self._has_plain_rows = True, iter(()), False
 
     def _start_statement(self, sql: str) -> tuple[NativeConnection, Statement]:
         native = self._get_native()
         self._description, self._rowcount, self._rows = None, -1, iter(())
+        self._has_plain_rows = False
         return native, prepare_statement(sql)
 
     async def _execute(self, sql: str, parameters: Parameters) -> None:
@@ -148,6 +155,7 @@ class BaseCursor(Generic[ConnectionT]):
         self._rows, self._has_invalid_text = iter(rows), has_invalid_text
         self._description = create_description(columns, detect_types)
         self._converters = find_converters(columns, detect_types) if detect_types else {}
+        self._has_plain_rows = not (self._converters or has_invalid_text)
 
     async def _execute_script(self, sql: str) -> None:
         if not isinstance(sql, str):
@@ -157,6 +165,19 @@ class BaseCursor(Generic[ConnectionT]):
         native = self._get_native()
         is_legacy = self._connection._autocommit == LEGACY_TRANSACTION_CONTROL
         await self._connection._complete(native.execute_script(sql, is_legacy))
+
+    def _fetch_row(self, default: object) -> Any:
+        """Equals `_fetch_rows(1)`, with the common case inlined because it runs for each row."""
+        if self._has_plain_rows and self.row_factory is None:
+            connection = self._connection
+            if (
+                connection.text_factory is str
+                and connection._native is not None
+                and connection._thread_id in (get_ident(), None)
+            ):
+                return next(self._rows, default)
+        rows = self._fetch_rows(1)
+        return rows[0] if rows else default
 
     def _fetch_rows(self, size: int | None) -> list[Any]:
         """Returns all remaining rows if `size` is None. As in `sqlite3`, so does a size below 1."""

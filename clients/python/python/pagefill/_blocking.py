@@ -8,7 +8,7 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._base_connection import BaseConnection, Parameters
-from ._base_cursor import BaseCursor
+from ._base_cursor import NO_ROW, BaseCursor
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -42,8 +42,7 @@ class Cursor(BaseCursor["Connection"]):
         return self
 
     def fetchone(self) -> Any:
-        rows = self._fetch_rows(1)
-        return rows[0] if rows else None
+        return self._fetch_row(None)
 
     def fetchmany(self, size: int | None = None) -> list[Any]:
         return self._fetch_rows(self.arraysize if size is None else operator.index(size))
@@ -58,9 +57,9 @@ class Cursor(BaseCursor["Connection"]):
         return self
 
     def __next__(self) -> Any:
-        for row in self._fetch_rows(1):
-            return row
-        raise StopIteration
+        if (row := self._fetch_row(NO_ROW)) is NO_ROW:
+            raise StopIteration
+        return row
 
 
 class Connection(BaseConnection):

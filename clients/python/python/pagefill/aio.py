@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._base_connection import BaseConnection, Parameters, parse_isolation_level
-from ._base_cursor import BaseCursor
+from ._base_cursor import NO_ROW, BaseCursor
 from ._native import Task
 
 if TYPE_CHECKING:
@@ -59,8 +59,7 @@ class Cursor(BaseCursor["Connection"]):
         return self
 
     async def fetchone(self) -> Any:
-        rows = self._fetch_rows(1)
-        return rows[0] if rows else None
+        return self._fetch_row(None)
 
     async def fetchmany(self, size: int | None = None) -> list[Any]:
         return self._fetch_rows(self.arraysize if size is None else size)
@@ -75,9 +74,9 @@ class Cursor(BaseCursor["Connection"]):
         return self
 
     async def __anext__(self) -> Any:
-        for row in self._fetch_rows(1):
-            return row
-        raise StopAsyncIteration
+        if (row := self._fetch_row(NO_ROW)) is NO_ROW:
+            raise StopAsyncIteration
+        return row
 
     async def __aenter__(self) -> Self:
         return self

@@ -1,0 +1,214 @@
+//! Turns statements into requests, and their results into rows, errors and aborted transactions.
+
+use pagefill_hrana::{SqlSource, Stmt, StreamRequest};
+
+use super::Connection;
+use crate::codec::{RequestResult, StepResult};
+use crate::effects::Effects;
+use crate::request::{chain_statements, create_step, negate_success};
+use crate::stream::Payload;
+use crate::{Error, ErrorKind, Parameters, QueryResult, Result, TransactionMode};
+
+/// `execute_many` starts another request after this many bytes.
+const CHUNK_BYTES: u64 = 2 << 20;
+/// The length of a step's encoding without its parameters.
+const STEP_BYTES: u64 = 80;
+/// Each request that stores SQL removes it again, so one id serves all.
+const STORED_SQL_ID: i32 = 1;
+
+/// How the statements of one request are sent.
+#[derive(Clone, Copy, Default)]
+struct BatchOptions<'a> {
+    /// The text of all statements, which then refer to it by [`STORED_SQL_ID`].
+    stored_sql: Option<&'a str>,
+    /// Runs them in a transaction of their own.
+    own_transaction: Option<TransactionMode>,
+    uses_cursor: bool,
+}
+
+impl Connection {
+    pub(super) async fn run_many(
+        &mut self,
+        sql: &str,
+        parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
+        returns_rows: bool,
+    ) -> Result<QueryResult> {
+        if Effects::predict(None, [sql]).has_transaction_control {
+            return Err(Error::misuse(
+                "execute_many cannot run BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE",
+            ));
+        }
+        let template = Stmt {
+            source: SqlSource {
+                sql: None,
+                sql_id: Some(STORED_SQL_ID),
+            },
+            want_rows: Some(returns_rows),
+            ..Stmt::default()
+        };
+        let options = BatchOptions {
+            stored_sql: Some(sql),
+            ..BatchOptions::default()
+        };
+        let is_autocommit = !self.is_in_transaction();
+        let mut parameter_sets = parameter_sets.into_iter().map(Into::into).peekable();
+        let (mut completed_count, mut total) = (0, StepResult::default());
+        while parameter_sets.peek().is_some() {
+            let (mut statements, mut byte_count) = (Vec::new(), 0);
+            while let Some(parameters) = parameter_sets.next_if(|parameters: &Parameters| {
+                // The server limits the SQL of a request with stored SQL counted for each use.
+                byte_count += STEP_BYTES + sql.len() as u64 / 64 + parameters.estimate_bytes();
+                statements.is_empty() || byte_count <= CHUNK_BYTES
+            }) {
+                statements.push(parameters.bind_to(template.clone()));
+            }
+            let results = self.run_batch(statements, options).await;
+            let results =
+                results.map_err(|error| error.after_statements(completed_count, is_autocommit))?;
+            completed_count += results.len();
+            for mut result in results {
+                total.rows.append(&mut result.rows);
+                total.affected_row_count += result.affected_row_count;
+                (total.cols, total.last_insert_rowid) = (result.cols, result.last_insert_rowid);
+            }
+        }
+        Ok(total.into())
+    }
+
+    pub(super) async fn send_queued_begin(&mut self) -> Result<()> {
+        if self.stream.get_queued_begin().is_some() {
+            self.run_batch(Vec::new(), BatchOptions::default()).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `statements` in a pipeline. If their rows exceed its limit and nothing was applied,
+    /// runs them again in a cursor.
+    pub(super) async fn run_queries(
+        &mut self,
+        statements: Vec<Stmt>,
+        own_transaction: Option<TransactionMode>,
+    ) -> Result<Vec<QueryResult>> {
+        let was_in_transaction = self.is_in_transaction();
+        let mut options = BatchOptions {
+            own_transaction,
+            ..BatchOptions::default()
+        };
+        let results = match self.run_batch(statements.clone(), options).await {
+            Err(error)
+                if error.code() == "RESPONSE_TOO_LARGE"
+                    && !(was_in_transaction
+                        && Effects::predict(None, list_texts(&statements)).may_write) =>
+            {
+                options.uses_cursor = true;
+                self.run_batch(statements, options).await
+            }
+            results => results,
+        };
+        Ok(results?.into_iter().map(QueryResult::from).collect())
+    }
+
+    /// Runs `statements` after the queued BEGIN, and returns the result of each.
+    async fn run_batch(
+        &mut self,
+        statements: Vec<Stmt>,
+        options: BatchOptions<'_>,
+    ) -> Result<Vec<StepResult>> {
+        let (was_in_transaction, queued_mode) =
+            (self.is_in_transaction(), self.stream.get_queued_begin());
+        let begin = (queued_mode.or(options.own_transaction)).map(TransactionMode::get_sql);
+        let commit = options.own_transaction.map(|_| "COMMIT");
+        let texts = (begin.into_iter().chain(options.stored_sql))
+            .chain(list_texts(&statements))
+            .chain(commit);
+        let effects = Effects::predict(self.stream.get_facts(), texts);
+        let first_index = usize::from(begin.is_some());
+        let statement_range = first_index..first_index + statements.len();
+        let [begin, commit] = [begin, commit].map(|sql| sql.map(|sql| Stmt::new(sql, Vec::new())));
+        let mut batch = chain_statements(begin.into_iter().chain(statements).chain(commit));
+        let step_count = batch.steps.len();
+        // A transaction that the server has rolled back refuses even the query.
+        let failure_sql = match options.own_transaction {
+            Some(_) => Some("ROLLBACK"),
+            None => was_in_transaction.then_some("SELECT 1"),
+        };
+        let failure_condition = || Some(negate_success(step_count - 1));
+        (batch.steps).extend(failure_sql.map(|sql| create_step(failure_condition(), sql)));
+        let payload = match options.stored_sql {
+            _ if options.uses_cursor => Payload::Cursor(batch),
+            None => Payload::Pipeline(vec![StreamRequest::Batch { batch }]),
+            Some(sql) => {
+                let (sql_id, sql) = (STORED_SQL_ID, sql.into());
+                Payload::Pipeline(vec![
+                    StreamRequest::StoreSql { sql_id, sql },
+                    StreamRequest::Batch { batch },
+                    StreamRequest::CloseSql { sql_id },
+                ])
+            }
+        };
+        let mut results = self.stream.send_payload(payload, &effects).await?;
+        let result = results.swap_remove(usize::from(options.stored_sql.is_some()));
+        let (failed_step, error, is_aborted) = match result {
+            Ok(mut result) => {
+                let is_aborted = was_in_transaction && result.get_step_error(step_count).is_some();
+                let Some(index) = (0..step_count).find(|&i| result.get_step_result(i).is_none())
+                else {
+                    let step_results = result.step_results.drain(statement_range);
+                    return Ok(step_results.flatten().collect());
+                };
+                let error = result.get_step_error(index).cloned().map(Error::from);
+                let report_skip = || Error::new("OUTCOME_UNKNOWN", "a statement has no result");
+                (index, error.unwrap_or_else(report_skip), is_aborted)
+            }
+            Err(error) => (0, error.into(), false),
+        };
+        // The application has already seen a deferred BEGIN succeed, but not an immediate one.
+        let is_expected = match (queued_mode, failed_step) {
+            (Some(mode), 0) => mode == TransactionMode::Deferred,
+            _ => was_in_transaction,
+        };
+        self.record_error(&error, is_expected, is_aborted);
+        if options.own_transaction.is_some() {
+            self.rollback().await;
+        }
+        Err(match statement_range.contains(&failed_step) {
+            true => error.after_statements(failed_step - first_index, false),
+            false => error,
+        })
+    }
+
+    /// Runs a script or a `describe`.
+    pub(super) async fn run_request(
+        &mut self,
+        request: StreamRequest,
+        effects: &Effects,
+    ) -> Result<RequestResult> {
+        let expects_transaction = self.is_in_transaction() && !effects.may_end_transaction;
+        let payload = Payload::Pipeline(vec![request]);
+        let result = self.stream.send_payload(payload, effects).await?.remove(0);
+        result.map_err(|error| {
+            let error = Error::from(error);
+            self.record_error(&error, expects_transaction, false);
+            match effects.may_commit {
+                true => error.after_possible_commit(),
+                false => error,
+            }
+        })
+    }
+
+    /// Aborts the transaction if a statement's `error` has ended it, unless the SQL has asked for
+    /// that, as INSERT OR ROLLBACK does.
+    fn record_error(&mut self, error: &Error, expects_transaction: bool, is_aborted: bool) {
+        let is_lost = match self.is_in_transaction() {
+            true => is_aborted || error.kind() == ErrorKind::TransactionAborted,
+            false => expects_transaction && error.kind() != ErrorKind::Constraint,
+        };
+        if is_lost {
+            self.stream.record_abort(error);
+        }
+    }
+}
+
+pub(super) fn list_texts(statements: &[Stmt]) -> impl Iterator<Item = &str> {
+    (statements.iter()).filter_map(|stmt| stmt.source.sql.as_deref())
+}
