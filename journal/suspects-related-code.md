@@ -2,7 +2,7 @@
 
 A model-run analysis of `2c31e40` grouped its bugs by cause, and named other code that might have each mistake. A later model-run check read all of that code again at `680f6f9`.
 
-**That check ran nothing.** "Case" means that an earlier check reproduced the suspicion, and that `tests/cases/cases.txt` lists its script under the bug's number. Every other result is **by reading** alone.
+**That check ran nothing.** "Case" means that an earlier check reproduced the suspicion, and that `tests/cases` has its script under the bug's number. Every other result is **by reading** alone.
 
 | Cause | Suspicion | Result |
 |---|---|---|

@@ -12,13 +12,15 @@ import signal
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.cluster import SERVER_FLAGS
 
 CASES = [
     Case(bug=53),
     Case(bug=53, flags="--key"),
 ]
+
+RESOURCES = Resources(seconds=60)
 
 OBSERVATION_SECONDS = 45
 INSERT_SQL = "INSERT INTO t VALUES (zeroblob(2000000))"

@@ -10,11 +10,13 @@ Control: the columns and the constraint are added in two migrations.
 
 import sqlite3
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import create_tenant, start_cluster
 from support.drizzle import apply_schema
 
 CASES = [Case(bug=40)]
+
+RESOURCES = Resources(cores=1)
 
 COMMANDS = ["generate", "migrate"]
 NEW_COLUMNS = "deletedAt: integer(), credit: integer().notNull().default(0)"

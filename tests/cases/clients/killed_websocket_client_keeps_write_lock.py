@@ -14,10 +14,12 @@ import sys
 import time
 from multiprocessing.synchronize import Event
 
-from harness import BugFound, Case, Cluster, Server, run_case
+from harness import BugFound, Case, Cluster, Resources, Server, run_case
 from support.websocket import HranaSocket
 
 CASES = [Case(bug=193), Case(bug=193, flags="--pause")]
+
+RESOURCES = Resources(seconds=80)
 
 KILL_COUNT = 60
 IDLE_TIMEOUT_S = 5

@@ -10,11 +10,13 @@ import signal
 import threading
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.clients import create_tenant, start_cluster, start_nginx
 from support.sql import run_cursor
 
 CASES = [Case(bug=83)]
+
+RESOURCES = Resources(seconds=50, cores=3)
 
 
 def run_restart_case(cluster: Cluster, is_control: bool) -> str:

@@ -10,10 +10,12 @@ import json
 import subprocess
 import time
 
-from harness import BugFound, Case, Cluster, Server, run_case
+from harness import BugFound, Case, Cluster, Resources, Server, run_case
 from support.clients import create_tenant, start_cluster, start_nginx
 
 CASES = [Case(bug=38)]
+
+RESOURCES = Resources(seconds=80, cores=1)
 
 ROW_COUNT = 1_000_000
 

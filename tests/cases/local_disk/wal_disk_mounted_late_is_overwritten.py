@@ -11,13 +11,15 @@ without that disk meanwhile"): all rows return. `--control` mounts the disks onl
 import subprocess
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import SERVER_FLAGS, create_replicated_tenant, wait_for_members
 from support.disk import enter_mount_namespace
 from support.processes import kill_servers
 from support.sql import count_rows, insert_rows
 
 CASES = [Case(bug=7)]
+
+RESOURCES = Resources(seconds=50)
 
 NODE_IDS = ("s1", "s2", "s3")
 OTHER_COMMIT_COUNT = 150

@@ -6,11 +6,13 @@ a complete round has the records of cutovers. `--control` omits the fault.
 
 import time
 
-from harness import STORE_URL, BugFound, Case, Cluster, run_case, send_request, wait_until
+from harness import STORE_URL, BugFound, Case, Cluster, Resources, run_case, send_request, wait_until
 from support.migration import open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 
 CASES = [Case(bug=231)]
+
+RESOURCES = Resources(seconds=100)
 
 
 def run_listing_case(cluster: Cluster, is_control: bool) -> str:

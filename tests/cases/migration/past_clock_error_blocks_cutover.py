@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.migration import (
     describe_bucket_replica,
     open_database,
@@ -22,6 +22,8 @@ from support.migration import (
 from support.processes import read_log
 
 CASES = [Case(bug=204), Case(bug=204, flags="--last")]
+
+RESOURCES = Resources(seconds=70)
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:

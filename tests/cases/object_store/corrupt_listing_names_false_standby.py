@@ -12,9 +12,11 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import STORE_URL, BugFound, Case, Cluster, RequestError, run_case, send_request
+from harness import STORE_URL, BugFound, Case, Cluster, RequestError, Resources, run_case, send_request
 
 CASES = [Case(bug=241)]
+
+RESOURCES = Resources(seconds=50)
 
 TENANT_COUNT = 100
 LISTING_INTERVAL_SECONDS = 8

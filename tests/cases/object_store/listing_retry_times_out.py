@@ -10,10 +10,11 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
-from harness import BugFound, Case, run_case
+from harness import BugFound, Case, Resources, run_case
 
 CASES = [Case(bug=252)]
 
+RESOURCES = Resources(seconds=50)
 
 EMPTY_PAGE_COUNT, FAILED_PAGE_INDEX, PAGE_LATENCY = 250, 230, 0.05
 

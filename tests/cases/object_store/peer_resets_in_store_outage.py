@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import FIRST_GROUP_ID, BugFound, Case, RequestError, run_case, wait_until
+from harness import FIRST_GROUP_ID, BugFound, Case, RequestError, Resources, run_case, wait_until
 
 CASES = [
     Case(bug=258),
@@ -21,6 +21,8 @@ CASES = [
         expected_failure=r"slowest request [0-5]\.\d s, errors \{('(SELECT UNAVAILABLE|INSERT UNAVAILABLE|INSERT OUTCOME_UNKNOWN)': 1?\d(, )?)+\}",
     ),
 ]
+
+RESOURCES = Resources(seconds=50)
 
 
 def run_scenario(cluster, is_control):

@@ -7,13 +7,15 @@ Trigger: a running SELECT whose constants fill the heap, or with `--views` the t
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.sql import run_pipeline
 
 CASES = [
     Case(bug=136),
     Case(bug=136, flags="--views"),
 ]
+
+RESOURCES = Resources(cores=1)
 
 ENDLESS_QUERY = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n"
 OUT_OF_MEMORY = ["SQLITE_NOMEM"]

@@ -10,12 +10,14 @@ import sys
 import threading
 import time
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=272),
     Case(bug=272, flags="--sigterm"),
 ]
+
+RESOURCES = Resources(cores=1)
 
 IS_SIGTERM = "--sigterm" in sys.argv
 WRITE_DURATION_S = 1.5 if IS_SIGTERM else 0.5

@@ -11,9 +11,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, Stream, run_case
+from harness import BugFound, Case, RequestError, Resources, Stream, run_case
 
 CASES = [Case(bug=237)]
+
+RESOURCES = Resources(cores=1)
 
 
 def build_query(iteration_count):

@@ -8,9 +8,11 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, run_case
+from harness import BugFound, Case, Resources, run_case
 
 CASES = [Case(bug=237)]
+
+RESOURCES = Resources(cores=2)
 
 
 def build_insert(iteration_count):

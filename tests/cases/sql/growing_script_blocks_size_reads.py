@@ -6,9 +6,11 @@ They fail after 15 s, with no fault. `--control` sends the same statements as se
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case, send_request
+from harness import BugFound, Case, RequestError, Resources, run_case, send_request
 
 CASES = [Case(bug=224)]
+
+RESOURCES = Resources(cores=2)
 
 STATEMENTS = [
     "INSERT INTO orders VALUES (zeroblob(100000))",

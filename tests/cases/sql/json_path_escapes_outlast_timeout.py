@@ -8,9 +8,11 @@ import os
 import time
 from pathlib import Path
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=52, expected_failure=r"expected a call with one path to end.*got TRANSPORT")]
+
+RESOURCES = Resources(cores=1)
 
 MAX_SECONDS = 8
 

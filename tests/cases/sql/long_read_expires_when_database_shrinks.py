@@ -8,9 +8,11 @@ Expected (docs/sql.md, Limits): the replaced pages go to a temporary file. `--co
 
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 
 CASES = [Case(bug=88)]
+
+RESOURCES = Resources(cores=1)
 
 SERIES = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {})"
 QUERY = "SELECT count(*) FROM kept WHERE body = zeroblob(1000000)"

@@ -8,9 +8,11 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, RequestError, run_case
+from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [Case(bug=224)]
+
+RESOURCES = Resources(cores=2)
 
 LONG_WRITE = (
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "

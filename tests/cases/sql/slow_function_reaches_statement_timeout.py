@@ -7,13 +7,15 @@ Each call takes many times the timeout of 1 s, so it must end in SQLITE_INTERRUP
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.sql import run_pipeline
 
 CASES = [
     Case(bug=52),
     Case(bug=52, flags="--full-text"),
 ]
+
+RESOURCES = Resources(cores=1)
 
 NUMBERS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {})"
 PATTERN = "printf('%.*c', 1990, 'a') || 'b'"
