@@ -23,7 +23,7 @@ meant Knex, that also matched Python, and so the server removed Python's semicol
 |---|---|---|
 | `libsql` packages | `x-libsql-client-version: libsql-remote-*` | The whole prefix. `libsql-client-go` sends `libsql-remote-go-*` and shares no code with the Rust crate, so it is served |
 | Serverless | The first and last bytes of its `JSON.stringify` output, on `v3` | Headers: they equal those of `@libsql/client`, and depend on the runtime. The parsed shape `[sequence, get_autocommit]`: any program may send it, and pagefill's own drivers do. It also missed versions before 1.2, which send no `get_autocommit` |
-| Django | `User-Agent: Python-urllib` on `v1`, or its batch's first bytes | Its first requests: it sends none of its own, and keeps no stream. Removing `v1`: `@libsql/client` 0.1 and Python's `libsql-client` use it over HTTP |
+| Django | The first bytes of its `v1` bodies, which have no `want_rows` | `User-Agent: Python-urllib`, the first choice: behind a proxy that replaces it, only the buffered batches were refused. Its first requests: it sends none of its own, and keeps no stream. Removing `v1`: `@libsql/client` 0.1 and Python's `libsql-client` use it over HTTP |
 
 The serverless driver's pipelines are matched only without a baton. It cannot get one, because its cursors fail with an HTTP
 error. An error entry in a 200 cursor would make it send a lone `get_autocommit`, and so obtain a baton. Its pipelines get the
@@ -32,8 +32,9 @@ opposite treatment, since there it reports only the status of an HTTP error.
 I first left the lone `sequence` of versions before 1.2 served, expecting only `exec()` to use it. With the real packages, 0.1.3's
 `compat` `execute()` wrote a row that way, and 1.1.3's `transaction()` replaced the refusal by the error of its `ROLLBACK`.
 
-Limits: a program of its own that encodes exactly as the serverless driver is refused, and the error says how to avoid that. Behind
-a proxy that replaces `User-Agent`, only the Django driver's buffered batches are refused. That driver's `ws://` mode is another
+Limits: a program of its own that encodes exactly as the serverless driver is refused, and the error says how to avoid that. Behind a proxy that removes
+`User-Agent`, only the Django driver's buffered batches are refused: refusing its encoding without that header also refused plain
+`http.client` programs, three of our cases among them. That driver's `ws://` mode is another
 client, with real transactions, and is served.
 
 ## A reply that `executescript` cannot hide

@@ -11,8 +11,13 @@ use pagefill_hrana::{CLIENT_HEADER, PipelineResponse};
 
 use crate::ApiError;
 
-/// How `django-libsql-backend` starts a transaction. A proxy may have replaced its `User-Agent`.
-const DJANGO_BATCH_PREFIX: &[u8] =
+/// The starts of `django-libsql-backend`'s requests. A proxy may have replaced its `User-Agent`.
+const DJANGO_PREFIXES: [&[u8]; 2] = [
+    br#"{"stmt": {"sql": ""#,
+    br#"{"batch": {"steps": [{"stmt": {"sql": ""#,
+];
+/// How it starts a transaction, which no other client does.
+const DJANGO_TRANSACTION_PREFIX: &[u8] =
     br#"{"batch": {"steps": [{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": "PRAGMA foreign_keys = ON"}}"#;
 /// The starts of the serverless driver's pipelines. It never gets a baton.
 const SERVERLESS_PIPELINE_PREFIXES: [&[u8]; 3] = [
@@ -51,11 +56,21 @@ pub(super) fn identify_driver(parts: &Parts, body: &[u8]) -> Option<RefusedDrive
         Some(name) if name.starts_with(b"libsql-python") => Some(RefusedDriver::PythonLibsql),
         Some(_) => Some(RefusedDriver::Libsql),
         None if get_header(CLIENT_HEADER).is_some() || user_agent.starts_with(b"curl/") => None,
-        None if path.starts_with("/v1/") => (user_agent.starts_with(b"Python-urllib/")
-            || body.starts_with(DJANGO_BATCH_PREFIX))
-        .then_some(RefusedDriver::DjangoLibsql),
+        None if path.starts_with("/v1/") => {
+            is_django_request(user_agent, body).then_some(RefusedDriver::DjangoLibsql)
+        }
         None => has_serverless_encoding(path, body).then_some(RefusedDriver::Serverless),
     }
+}
+
+fn is_django_request(user_agent: &[u8], body: &[u8]) -> bool {
+    // Other Python programs have the same prefixes: those on `http.client`, `requests` or `httpx`,
+    // which the driver does not use, and `libsql-client`, which always sends `want_rows`.
+    let is_other_program = user_agent.is_empty()
+        || user_agent.starts_with(b"python-")
+        || contains_bytes(body, br#", "want_rows": "#);
+    body.starts_with(DJANGO_TRANSACTION_PREFIX)
+        || !is_other_program && (DJANGO_PREFIXES.iter()).any(|prefix| body.starts_with(prefix))
 }
 
 fn has_serverless_encoding(path: &str, body: &[u8]) -> bool {

@@ -4,7 +4,7 @@ use super::Server;
 use crate::Authenticator;
 
 const VERSION: &str = "x-libsql-client-version";
-const EXECUTE: &str = r#"{"stmt": {"sql": "CREATE TABLE t (a)"}}"#;
+const EXECUTE: &str = r#"{"stmt":{"sql":"CREATE TABLE t (a)"}}"#;
 const PIPELINE: &str = r#"{"requests": [{"type": "sequence", "sql": "CREATE TABLE t (a)"}, {"type": "get_autocommit"}]}"#;
 const SERVERLESS_PIPELINE: &str = r#"{"baton":null,"requests":[{"type":"sequence","sql":"CREATE TABLE t (a)"},{"type":"get_autocommit"}]}"#;
 const EARLY_SERVERLESS_SCRIPT: &str =
@@ -12,6 +12,8 @@ const EARLY_SERVERLESS_SCRIPT: &str =
 const CLOSED_SCRIPT: &str = r#"{"baton":null,"requests":[{"type":"sequence","sql":"CREATE TABLE t (a)"},{"type":"close"}]}"#;
 const CURSOR: &str = r#"{"baton":null,"batch":{"steps":[{"stmt":{"sql":"CREATE TABLE t (a)","args":[],"want_rows":true}}]}}"#;
 const EARLY_SERVERLESS_CURSOR: &str = r#"{"baton":null,"batch":{"steps":[{"stmt":{"sql":"CREATE TABLE t (a)","args":[],"named_args":[],"want_rows":true}}]}}"#;
+const DJANGO_EXECUTE: &str = r#"{"stmt": {"sql": "CREATE TABLE t (a)"}}"#;
+const PYTHON_EXECUTE: &str = r#"{"stmt": {"sql": "CREATE TABLE t (a)", "want_rows": true}}"#;
 const DJANGO_BATCH: &str = r#"{"batch": {"steps": [{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": "PRAGMA foreign_keys = ON"}}, {"stmt": {"sql": "CREATE TABLE t (a)"}}, {"stmt": {"sql": "COMMIT"}}]}}"#;
 
 #[tokio::test]
@@ -64,7 +66,20 @@ async fn only_the_drivers_that_lose_data_are_refused() {
             Some("@libsql/client"),
         ),
         ("v3/cursor", other, CURSOR, None),
-        ("v1/execute", urllib, EXECUTE, Some("pagefill_django")),
+        (
+            "v1/execute",
+            urllib,
+            DJANGO_EXECUTE,
+            Some("pagefill_django"),
+        ),
+        ("v1/execute", other, DJANGO_EXECUTE, Some("pagefill_django")),
+        (
+            "v1/execute",
+            ("user-agent", "python-requests/2.32"),
+            DJANGO_EXECUTE,
+            None,
+        ),
+        ("v1/execute", urllib, PYTHON_EXECUTE, None),
         ("v1/batch", other, DJANGO_BATCH, Some("pagefill_django")),
         ("v1/execute", other, EXECUTE, None),
         ("v3/pipeline", urllib, PIPELINE, None),
