@@ -24,7 +24,7 @@ mod registration;
 mod replication;
 mod request_log;
 mod routing;
-mod shared_wait;
+
 mod standby;
 mod transport;
 mod version;

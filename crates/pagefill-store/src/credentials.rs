@@ -13,6 +13,7 @@ use object_store::{
     CredentialProvider,
     aws::{AwsCredential, AwsCredentialProvider},
 };
+use pagefill_runtime::add_jitter;
 use parking_lot::Mutex;
 use tokio::{
     sync::OnceCell,
@@ -69,7 +70,7 @@ async fn fetch_credential(
 
 async fn refresh_credential(source: AwsCredentialProvider, cached: Weak<CachedCredential>) {
     loop {
-        sleep(REFRESH_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+        sleep(add_jitter(REFRESH_INTERVAL)).await;
         let Some(cached) = cached.upgrade() else {
             return;
         };

@@ -12,6 +12,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use metrics::counter;
 use object_store::path::Path;
+use pagefill_runtime::RetryPolicy;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -293,7 +294,16 @@ impl Request {
         let late_threshold = self.get_late_threshold(permit.load.path_latency);
         let mut hedge_interval = late_threshold;
         let mut next_attempt_at = Instant::now() + hedge_interval;
-        let (mut backoff, mut last_cause, mut refused_at) = (INITIAL_BACKOFF, None, None);
+        let max = match self.client.is_isolated {
+            true => INITIAL_BACKOFF,
+            false => MAXIMUM_BACKOFF,
+        };
+        let mut backoff = RetryPolicy::Exponential {
+            initial: INITIAL_BACKOFF,
+            max,
+        }
+        .start_backoff();
+        let (mut last_cause, mut refused_at) = (None, None);
         let (mut started_at, mut failure_count) = (Instant::now(), 0);
         let mut peak_uplink_bytes = permit.load.bytes;
         let mut is_throttled = false;
@@ -379,10 +389,7 @@ impl Request {
                     }
                     last_cause = Some(failure.to_string());
                     if attempts.is_empty() {
-                        next_attempt_at = now + backoff.mul_f64(0.5 + fastrand::f64());
-                        if !self.client.is_isolated {
-                            backoff = (backoff * 2).min(MAXIMUM_BACKOFF);
-                        }
+                        next_attempt_at = now + backoff.next_delay();
                     }
                 }
                 None if now >= deadline => {

@@ -8,9 +8,11 @@ import os
 import signal
 import sys
 
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 
 CASES = [Case(), Case(flags="--kill")]
+
+RESOURCES = Resources(seconds=25)
 
 OBSOLETE_BINARY = os.environ["PAGEFILL_2C31E40_BINARY"]
 LEVELS = ("bucket", "replicated")

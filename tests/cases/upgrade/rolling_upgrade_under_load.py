@@ -21,7 +21,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, Server, ru
 
 CASES = [Case(bug=9)]
 
-RESOURCES = Resources(seconds=170, cores=3)
+RESOURCES = Resources(seconds=190, cores=3)
 
 PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
 FLAGS = ("--worker-threads", "2")

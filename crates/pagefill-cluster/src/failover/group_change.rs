@@ -9,6 +9,7 @@ use derive_new::new;
 use futures::future::join_all;
 use pagefill_format::{Durability, NodeIdentity, Ownership, Seal, Successor};
 use pagefill_protocol::SealMode;
+use pagefill_runtime::SingleFlight;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
@@ -27,7 +28,6 @@ use crate::{
         standby_feed::{HEARTBEAT_INTERVAL, PlannedMove},
     },
     routing::Router,
-    shared_wait::SharedWaits,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,7 +54,7 @@ pub(crate) struct GroupChanges {
     store_access: Arc<StoreAccess>,
     /// The waits of healthy groups for a reason to replace a peer, keyed by incarnation.
     #[new(default)]
-    replacement_waits: SharedWaits<u64>,
+    replacement_waits: SingleFlight<u64>,
 }
 
 impl GroupChanges {
@@ -132,7 +132,7 @@ impl GroupChanges {
         };
         (self
             .replacement_waits
-            .join_wait(peer.incarnation, create_wait))
+            .join_call(peer.incarnation, create_wait))
         .await;
     }
 

@@ -11,6 +11,7 @@ use std::{
 
 use derive_new::new;
 use pagefill_format::TenantName;
+use pagefill_runtime::SingleFlight;
 use pagefill_sql::Intent;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -25,7 +26,6 @@ use crate::{
     message::{Reply, route::Route, workload::PipelineRequests},
     replication::{Replication, replica::Replica, replica_table::ReplicaTable},
     routing::rounds::MAX_ROUTING_TIMEOUT,
-    shared_wait::SharedWaits,
 };
 
 /// Joins the running lookup for `has_request`, or starts one with `create_lookup`.
@@ -34,7 +34,7 @@ use crate::{
 /// call then joins the next one too, unless `get_owned_route` finds that this server is the owner.
 /// Only the creator of a lookup waits past `MAX_ROUTING_TIMEOUT`, so abandoned calls do not accumulate.
 pub(crate) async fn join_lookup<R, F>(
-    lookups: &SharedWaits<bool, Result<R, RequestError>>,
+    lookups: &SingleFlight<bool, Result<R, RequestError>>,
     has_request: bool,
     create_lookup: impl Fn() -> F,
     get_owned_route: impl Fn() -> Option<R>,
@@ -45,7 +45,7 @@ where
 {
     let (retry_deadline, is_creator) = (Instant::now() + SEAL_TIMEOUT, AtomicBool::new(false));
     let join_once = || async {
-        let lookup = lookups.join_wait(has_request, || {
+        let lookup = lookups.join_call(has_request, || {
             is_creator.store(true, Relaxed);
             create_lookup()
         });
@@ -79,7 +79,7 @@ where
 }
 
 /// A tenant's lookups, by `has_request`.
-type RunningLookups = SharedWaits<bool, Result<Route, RequestError>>;
+type RunningLookups = SingleFlight<bool, Result<Route, RequestError>>;
 
 /// Answers routers' requests for a live owner.
 #[derive(new)]
@@ -176,7 +176,7 @@ mod tests {
         get_result: fn() -> Result<&'static str, RequestError>,
         owned_route: Option<&'static str>,
     ) -> [Result<&'static str, ErrorKind>; 2] {
-        let lookups = SharedWaits::default();
+        let lookups = SingleFlight::default();
         let create_lookup = || async move {
             sleep(duration).await;
             get_result()

@@ -14,6 +14,7 @@ use std::{
 use derive_new::new;
 use futures::future::{join, join_all};
 use pagefill_format::{NodeIdentity, TenantName, Txid};
+use pagefill_runtime::SingleFlight;
 use pagefill_storage::{StorageError, TenantBucket};
 use pagefill_store::{Priority, Store};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -30,7 +31,6 @@ use crate::{
         owner::Owner,
         replica::Replica,
     },
-    shared_wait::SharedWaits,
 };
 
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -104,7 +104,7 @@ pub(crate) struct StoreAccess {
     selector: Arc<GroupSelector>,
     /// The waits of `wait_until_writable`.
     #[new(default)]
-    write_checks: SharedWaits<TenantName>,
+    write_checks: SingleFlight<TenantName>,
 }
 
 impl StoreAccess {
@@ -201,7 +201,7 @@ impl StoreAccess {
             }
         };
         self.write_checks
-            .join_wait(replica.tenant.clone(), create_wait)
+            .join_call(replica.tenant.clone(), create_wait)
             .await;
     }
 

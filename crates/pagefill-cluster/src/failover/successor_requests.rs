@@ -11,6 +11,7 @@ use std::{
 use derive_new::new;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{Epoch, Ownership, TenantName};
+use pagefill_runtime::add_jitter;
 use pagefill_storage::{Log, StorageError, TenantBucket, list_all_names};
 use pagefill_store::Priority;
 use tokio::{
@@ -59,7 +60,7 @@ impl SuccessorRequests {
     /// Sees to it that the entries which an earlier process left in the write-ahead log reach the bucket.
     pub async fn ship_recovered_entries(self: Arc<Self>, mut recovered: Vec<(TenantName, Epoch)>) {
         while !recovered.is_empty() {
-            sleep(RETRY_DELAY.mul_f64(0.5 + fastrand::f64())).await;
+            sleep(add_jitter(RETRY_DELAY)).await;
             recovered
                 .retain(|(tenant, epoch)| self.replication.wal.find_epoch(tenant) == Some(*epoch));
             self.request_successors(&recovered).await;

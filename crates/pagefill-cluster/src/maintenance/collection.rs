@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt::Display, future::ready, sync::Arc, time::D
 use derive_new::new;
 use futures::{StreamExt, stream};
 use pagefill_format::TenantName;
+use pagefill_runtime::{RetryPolicy, add_jitter};
 use pagefill_storage::{
     StorageError, TenantBucket, collect_closed_tenant, finish_deletion, list_deleted_tenants,
     list_registered_tenants, repair_listings, sweep_deleted_tenant,
@@ -27,7 +28,7 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_SWEEP_BACKOFF: Duration = Duration::from_secs(300);
 /// A live owner compacts an idle tail well within this time.
 const ABANDONED_TAIL_AGE: Duration = Duration::from_secs(300);
-const TOMBSTONE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const TOMBSTONE_RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_secs(1));
 const SWEEP_CONCURRENCY: usize = 16;
 
 fn report_failure(tenant: &TenantName, error: &impl Display) {
@@ -58,10 +59,9 @@ impl Collector {
             let retention_ms = settings.borrow().retention_ms;
             let interval = retention_ms
                 .map_or(max_interval, |ms| Duration::from_millis(ms / 4))
-                .clamp(MIN_COLLECTION_INTERVAL, max_interval)
-                .mul_f64(0.5 + fastrand::f64());
+                .clamp(MIN_COLLECTION_INTERVAL, max_interval);
             let change = settings.wait_for(|settings| settings.retention_ms != retention_ms);
-            if timeout(interval, change).await.is_err() {
+            if timeout(add_jitter(interval), change).await.is_err() {
                 return;
             }
         }
@@ -82,11 +82,7 @@ impl Collector {
     /// Writes the tombstone of a deleted tenant once the store takes it, and sweeps the tenant.
     pub async fn complete_deletion(self: Arc<Self>, tenant: TenantName) {
         let bucket = TenantBucket::new(&self.process.store, &tenant);
-        let retry = async {
-            while finish_deletion(&bucket).await.is_err() {
-                sleep(TOMBSTONE_RETRY_DELAY).await;
-            }
-        };
+        let retry = TOMBSTONE_RETRY_POLICY.retry(|| finish_deletion(&bucket));
         // After that, the periodic sweep writes it.
         _ = timeout(MAX_SWEEP_INTERVAL, retry).await;
         self.sweep_tenant(&tenant).await;
@@ -109,7 +105,7 @@ impl Collector {
     pub async fn run_closed_tenant_collection(self: Arc<Self>) {
         loop {
             // Every server lists every tenant, so a short retention does not shorten this interval.
-            sleep(MAX_COLLECTION_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            sleep(add_jitter(MAX_COLLECTION_INTERVAL)).await;
             for tenant in
                 self.select_own_tenants(list_registered_tenants(&self.process.store).await)
             {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use derive_new::new;
+use pagefill_runtime::add_jitter;
 use pagefill_storage::{CompactionGoal, CompactionJob, StorageError};
 use pagefill_store::Priority;
 use pagefill_volume::BackgroundLimits;
@@ -192,7 +193,7 @@ impl Compactions {
         let retry_delay = (interval / 4).clamp(POLL_INTERVAL, MAX_SNAPSHOT_RETRY_DELAY);
         loop {
             // Jitter spreads the snapshots of the tenants of a lost rack.
-            sleep(retry_delay.mul_f64(0.5 + fastrand::f64())).await;
+            sleep(add_jitter(retry_delay)).await;
             let Ok(Some(age)) = owner.compactor.read_snapshot_age().await else {
                 continue;
             };
@@ -221,7 +222,7 @@ impl Compactions {
 
     pub async fn run_compaction(self: &Arc<Self>, owner: &Arc<Owner>, replica: &Arc<Replica>) {
         // Jitter spreads the compactions of the tenants of a lost rack.
-        let mut next_round = Instant::now() + POLL_INTERVAL.mul_f64(0.5 + fastrand::f64());
+        let mut next_round = Instant::now() + add_jitter(POLL_INTERVAL);
         let mut round_position = replica.log.get_position();
         let mut last_commit = (replica.log.get_position(), Instant::now());
         loop {

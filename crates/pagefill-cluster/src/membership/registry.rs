@@ -8,6 +8,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use pagefill_format::NodeIdentity;
+use pagefill_runtime::NextFlight;
 use pagefill_storage::StorageError;
 use pagefill_store::{Priority, Store, StoreError};
 use parking_lot::Mutex;
@@ -33,7 +34,6 @@ const SPREAD_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// An error if a corrupt key hides a record of a listing.
 type Completeness = Result<(), StoreError>;
-type ListingOutcome = Result<Completeness, StoreError>;
 
 pub(crate) struct Registry {
     identity: NodeIdentity,
@@ -41,8 +41,7 @@ pub(crate) struct Registry {
     pub cluster_name: String,
     pub members: watch::Sender<Arc<[NodeIdentity]>>,
     membership: Mutex<Membership>,
-    /// The last listing's result, and before when a call must have begun to share it. It is locked during a listing.
-    last_listing: tokio::sync::Mutex<Option<(ListingOutcome, Instant)>>,
+    listings: NextFlight<Completeness, StoreError>,
     /// A lock for each sender that is being verified, so that its messages share one request.
     verifications: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -55,7 +54,7 @@ impl Registry {
             membership: Membership::new(identity.clone(), cluster_name.clone()).into(),
             identity,
             cluster_name,
-            last_listing: Default::default(),
+            listings: NextFlight::new(Duration::ZERO, |_| true),
             verifications: Mutex::default(),
         }
     }
@@ -146,43 +145,36 @@ impl Registry {
     }
 
     /// Applies a listing that began after this call. Concurrent calls share one, or its failure.
-    async fn refresh_records(&self) -> Result<(Listing, Completeness), StoreError> {
-        let called_at = Instant::now();
-        let mut last_listing = self.last_listing.lock().await;
-        let shared_listing = (last_listing.as_ref()).filter(|(_, time)| called_at < *time);
-        let completeness = if let Some((result, _)) = shared_listing {
-            result.clone()?
-        } else {
-            let started_at = Instant::now();
-            let (listing, completeness) =
-                self.list_records(RECORD_PREFIX)
-                    .await
-                    .inspect_err(|error| {
-                        *last_listing = Some((Err(error.clone()), Instant::now()));
-                    })?;
-            let mut membership = self.membership.lock();
-            membership.apply_listing(listing, started_at, Instant::now());
-            self.publish_members(&membership);
-            *last_listing = Some((Ok(completeness.clone()), started_at));
-            completeness
+    async fn refresh_records(self: &Arc<Self>) -> Result<(Listing, Completeness), StoreError> {
+        let create_listing = || {
+            let registry = self.clone();
+            async move {
+                let started_at = Instant::now();
+                let (listing, completeness) = registry.list_records(RECORD_PREFIX).await?;
+                let mut membership = registry.membership.lock();
+                membership.apply_listing(listing, started_at, Instant::now());
+                registry.publish_members(&membership);
+                Ok(completeness)
+            }
         };
+        let completeness = self.listings.join_next(create_listing).await?;
         Ok((self.membership.lock().get_listing().clone(), completeness))
     }
 
     /// Returns every record as of a listing that began after this call. Fails if a corrupt key hides one.
-    pub async fn read_records(&self) -> Result<Listing, StoreError> {
+    pub async fn read_records(self: &Arc<Self>) -> Result<Listing, StoreError> {
         let (listing, completeness) = self.refresh_records().await?;
         completeness.map(|()| listing)
     }
 
     /// Like `read_records`, but omits an unknown record whose key stays corrupt, so that servers still start and run.
-    pub async fn read_intact_records(&self) -> Result<Listing, StoreError> {
+    pub async fn read_intact_records(self: &Arc<Self>) -> Result<Listing, StoreError> {
         Ok(self.refresh_records().await?.0)
     }
 
     /// Returns the members, with every server that had registered before this call. `members` may
     /// lack one for as long as the interval between listings.
-    pub async fn read_members(&self) -> Result<Arc<[NodeIdentity]>, StorageError> {
+    pub async fn read_members(self: &Arc<Self>) -> Result<Arc<[NodeIdentity]>, StorageError> {
         self.read_records().await?;
         Ok(self.members.borrow().clone())
     }

@@ -14,6 +14,7 @@ use std::{
 };
 
 use pagefill_format::NodeIdentity;
+use pagefill_runtime::SingleFlight;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -30,7 +31,6 @@ use crate::{
         request_lease::LeaseTable,
     },
     process::Process,
-    shared_wait::SharedWaits,
     transport::{CallError, Lane, Transport},
 };
 
@@ -42,7 +42,7 @@ pub(crate) struct Peers {
     pub leases: Arc<LeaseTable>,
     detection: Mutex<Detection>,
     /// Keyed by incarnation and threshold.
-    unresponsive_waits: SharedWaits<(u64, Duration)>,
+    unresponsive_waits: SingleFlight<(u64, Duration)>,
     /// The protocol version of each incarnation that does not support this server's highest.
     lower_versions: Mutex<HashMap<u64, u32>>,
 }
@@ -61,7 +61,7 @@ impl Peers {
             registry,
             leases: LeaseTable::new(),
             detection: Mutex::default(),
-            unresponsive_waits: SharedWaits::default(),
+            unresponsive_waits: SingleFlight::default(),
             lower_versions: Mutex::default(),
         })
     }

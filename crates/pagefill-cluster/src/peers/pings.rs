@@ -244,7 +244,7 @@ impl Peers {
             async move { while !peers.wait_or_ping(&peer, threshold, delay, delay / 2).await {} }
         };
         let key = (peer.incarnation, threshold);
-        self.unresponsive_waits.join_wait(key, create_wait).await;
+        self.unresponsive_waits.join_call(key, create_wait).await;
     }
 
     /// Returns true if `peer` reaches `threshold` without a reply within `delay`. Otherwise pings it,

@@ -8,10 +8,8 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagefill_format::{NodeIdentity, Txid};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use pagefill_runtime::RetryPolicy;
+use tokio::{sync::watch, time::timeout};
 
 use crate::{
     error::{ErrorKind, RequestError},
@@ -25,7 +23,7 @@ use crate::{
 
 /// Writes that follow each other within this share their notices.
 const IDLE_DELAY: Duration = Duration::from_millis(10);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+const RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(50));
 
 #[derive(Default)]
 pub(crate) struct NoticeState {
@@ -53,13 +51,10 @@ async fn deliver_notice(
     peer: &NodeIdentity,
     notice: CommitNotice,
 ) {
-    loop {
-        let request = TenantRequest::CommitNotice(notice).address(&replica.tenant);
-        if peers.call_live(peer, request).await.is_ok() {
-            return;
-        }
-        sleep(RETRY_DELAY).await;
-    }
+    let request = || TenantRequest::CommitNotice(notice).address(&replica.tenant);
+    RETRY_POLICY
+        .retry(|| peers.call_live(peer, request()))
+        .await;
 }
 
 impl Owner {

@@ -12,6 +12,7 @@ use derive_new::new;
 use futures::TryStreamExt;
 use pagefill_format::TenantName;
 use pagefill_protocol::{Event, READ_LEASE};
+use pagefill_runtime::add_jitter;
 use pagefill_storage::{LeaseStart, Notice};
 use pagefill_store::{Priority, Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -132,7 +133,7 @@ impl LeaseRenewal {
 
     pub async fn run_notice_collection(self: Arc<Self>) {
         loop {
-            sleep(NOTICE_COLLECTION_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            sleep(add_jitter(NOTICE_COLLECTION_INTERVAL)).await;
             // On average one member does it in each interval.
             if fastrand::usize(..self.registry.get_members().len()) == 0
                 && let Err(error) = self.delete_expired_notices().await

@@ -15,7 +15,8 @@ use crate::{
     extensions::Extensions,
     message::route::Route,
     replication::{
-        Replication, follower_state::FollowerState, replica::Replica, replica_table::FailedOpen,
+        Replication, follower_state::FollowerState, probes::create_probes, replica::Replica,
+        replica_table::FailedOpen,
     },
 };
 
@@ -81,7 +82,7 @@ impl Replication {
             role_changed: Notify::new(),
             last_store_error: Mutex::default(),
             probe_window: u64::from(tail_length_hint).into(),
-            probes: Mutex::default(),
+            probes: create_probes(),
 
             request_count: 0.into(),
             requests_per_second: 0.into(),

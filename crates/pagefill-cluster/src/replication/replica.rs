@@ -6,8 +6,9 @@ use std::sync::{
 };
 
 use pagefill_format::{NodeIdentity, Position, Slot, TenantName};
+use pagefill_runtime::NextFlight;
 use pagefill_sqlite::{Database, Workload};
-use pagefill_storage::{Log, LogHead, LogObserver};
+use pagefill_storage::{Log, LogHead, LogObserver, StorageError};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -18,9 +19,7 @@ use crate::{
     keys::ring::KeyRing,
     message::route::Route,
     placement::GroupPeers,
-    replication::{
-        follower_state::FollowerState, group::GroupDriver, owner::Owner, probes::Probes,
-    },
+    replication::{follower_state::FollowerState, group::GroupDriver, owner::Owner},
 };
 
 pub(crate) struct Replica {
@@ -42,7 +41,7 @@ pub(crate) struct Replica {
     pub last_store_error: Mutex<Option<String>>,
     /// How many slots the first round of a probe or a seal covers.
     pub probe_window: AtomicU64,
-    pub(super) probes: Mutex<Probes>,
+    pub(super) probes: NextFlight<(), StorageError>,
     pub request_count: AtomicU64,
     pub requests_per_second: AtomicU64,
     pub extensions: Extensions,

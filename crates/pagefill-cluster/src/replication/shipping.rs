@@ -7,13 +7,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use pagefill_format::{
     Commit, Epoch, LayerId, LayerImage, LayerKind, LogRecord, PageNumber, PageSize, Position, Seal,
     Txid, encode_resident_layer, envelope::Envelope,
 };
+use pagefill_runtime::RetryPolicy;
 use pagefill_storage::{Layer, StorageError, run_blocking};
 use pagefill_store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{message::LogEntry, replication::replica::Replica};
 
@@ -23,7 +25,7 @@ const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
 const RESTORE_POINT_INTERVAL_MS: u64 = 250;
 /// A takeover that has just read the log does not read it again before its seal.
 const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+const RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(250));
 
 /// The newest version of each page that consecutive transactions wrote.
 pub(crate) struct PageSet {
@@ -72,14 +74,10 @@ impl Replica {
         &self,
         attempt: impl Fn() -> F,
     ) -> T {
-        loop {
-            let result = attempt().await;
+        let record_error = |result: &Result<T, StorageError>| {
             *self.last_store_error.lock() = result.as_ref().err().map(ToString::to_string);
-            match result {
-                Ok(output) => return output,
-                Err(_) => sleep(RETRY_DELAY).await,
-            }
-        }
+        };
+        RETRY_POLICY.retry(|| attempt().inspect(record_error)).await
     }
 
     /// Returns one commit with the effect of `entries`, which are resident if there are several.

@@ -7,6 +7,7 @@ use std::{
 
 use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
 use pagefill_protocol::Event;
+use pagefill_runtime::RetryPolicy;
 use pagefill_storage::run_blocking;
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -23,7 +24,11 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+/// Thousands of replicas may fail together, because they are too many for the store.
+const RETRY_POLICY: RetryPolicy = RetryPolicy::Exponential {
+    initial: CHECK_INTERVAL,
+    max: Duration::from_secs(8),
+};
 /// With no write waiting, a standby waits this long without a reply, as reads are answered meanwhile.
 const IDLE_FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With no write waiting, a takeover leaves the store to the first reads for up to twice this.
@@ -190,7 +195,7 @@ impl Follower {
     /// Follows the log, stands by or takes over as the log's ownership calls for, and closes an unused replica.
     pub async fn run_follower(self: Arc<Self>, replica: Arc<Replica>) {
         let mut maintenance = None;
-        let (mut last_probe, mut retry_delay) = (Instant::now(), CHECK_INTERVAL);
+        let (mut last_probe, mut backoff) = (Instant::now(), RETRY_POLICY.start_backoff());
         loop {
             _ = timeout_at(
                 self.process.get_next_tick(CHECK_INTERVAL),
@@ -239,15 +244,13 @@ impl Follower {
                     .map(drop),
                 None => result,
             };
-            retry_delay = match result {
-                Ok(()) => CHECK_INTERVAL,
+            match result {
+                Ok(()) => backoff = RETRY_POLICY.start_backoff(),
                 Err(error) => {
                     tracing::warn!(tenant = %replica.tenant, %error, "cannot follow the log");
-                    // Thousands of replicas may have failed together, because they were too many for the store.
-                    sleep(retry_delay.mul_f64(0.5 + fastrand::f64())).await;
-                    MAX_RETRY_DELAY.min(2 * retry_delay)
+                    sleep(backoff.next_delay()).await;
                 }
-            };
+            }
         }
     }
 

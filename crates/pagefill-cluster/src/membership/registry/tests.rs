@@ -117,7 +117,11 @@ async fn flipped_bit_neither_changes_nor_hides_a_member() {
             if Path::parse(&corrupt_key).is_err() {
                 continue;
             }
-            let registry = Registry::new(store.clone(), expected[1].clone(), "c".to_owned());
+            let registry = Arc::new(Registry::new(
+                store.clone(),
+                expected[1].clone(),
+                "c".to_owned(),
+            ));
             // The member is unknown in the first round, and known in the second.
             for listing_count in [1, MAX_LISTING_COUNT] {
                 *objects.replacements.lock() = vec![corrupt_key.clone(); listing_count];
@@ -132,7 +136,11 @@ async fn flipped_bit_neither_changes_nor_hides_a_member() {
 async fn permanently_corrupt_key_of_an_unknown_member_fails_only_complete_reads() {
     let (objects, store) = create_store(&[KEY_WITHOUT_CHECKSUM]).await;
     *objects.replacements.lock() = vec![KEY_WITHOUT_CHECKSUM.replace("AWE", "@WE"); 100];
-    let registry = Registry::new(store, create_identity("b", 2), "c".to_owned());
+    let registry = Arc::new(Registry::new(
+        store,
+        create_identity("b", 2),
+        "c".to_owned(),
+    ));
     let error = registry.read_members().await.unwrap_err();
     assert!(error.to_string().contains("@WE"), "{error}");
     let result = registry.verify_sender(1, false).await;
@@ -144,7 +152,7 @@ async fn permanently_corrupt_key_of_an_unknown_member_fails_only_complete_reads(
 async fn stray_objects_are_ignored() {
     let (_, store) = create_store(&[KEY_WITHOUT_CHECKSUM, "nodes/README", "nodes/c,2,AA"]).await;
     let expected = [create_identity("a", 1), create_identity("b", 2)];
-    let registry = Registry::new(store, expected[1].clone(), "c".to_owned());
+    let registry = Arc::new(Registry::new(store, expected[1].clone(), "c".to_owned()));
     assert_eq!(*registry.read_members().await.unwrap(), expected);
 }
 
@@ -152,7 +160,11 @@ async fn stray_objects_are_ignored() {
 async fn denied_read_of_a_listed_record_is_an_error() {
     let (objects, store) = create_store(&[KEY_WITHOUT_CHECKSUM]).await;
     *objects.denied_key.lock() = KEY_WITHOUT_CHECKSUM.to_owned();
-    let registry = Registry::new(store, create_identity("b", 2), "c".to_owned());
+    let registry = Arc::new(Registry::new(
+        store,
+        create_identity("b", 2),
+        "c".to_owned(),
+    ));
     let result = registry.read_intact_records().await;
     assert!(
         matches!(result, Err(StoreError::Rejected { .. })),
@@ -167,7 +179,11 @@ async fn denied_read_of_a_key_that_cannot_be_a_record_repeats_the_listing() {
         let corrupt_key = KEY_WITHOUT_CHECKSUM.replace(original, replacement);
         *objects.replacements.lock() = vec![corrupt_key.clone()];
         *objects.denied_key.lock() = corrupt_key;
-        let registry = Registry::new(store.clone(), create_identity("b", 2), "c".to_owned());
+        let registry = Arc::new(Registry::new(
+            store.clone(),
+            create_identity("b", 2),
+            "c".to_owned(),
+        ));
         assert_eq!(registry.read_members().await.unwrap().len(), 2);
     }
 }

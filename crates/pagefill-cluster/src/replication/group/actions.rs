@@ -2,13 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Successor, TenantName};
 use pagefill_protocol::{Action, Event, MemberId, Now};
+use pagefill_runtime::RetryPolicy;
 use pagefill_storage::{Layer, Log, LogHead, Notice, TenantBucket};
 use pagefill_store::Priority;
 use pagefill_volume::DecodedChanges;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     error::ErrorKind,
@@ -21,7 +22,7 @@ use crate::{
     },
 };
 
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+const REVOCATION_RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(200));
 
 impl Replication {
     /// Sends `request` to `member`. If it is a fence and `member` has restarted, asks for its log instead.
@@ -93,15 +94,16 @@ impl Replication {
     /// Returns once a revocation of the part of `member` in `epoch` is in the bucket.
     async fn revoke_member(&self, tenant: &TenantName, epoch: Epoch, member: MemberId) {
         let key = Notice::Revocation(tenant.clone(), epoch).format_key(member.0);
-        while let Err(error) = self
-            .process
-            .store
-            .put(&key, Default::default(), Priority::Commit)
-            .await
-        {
-            tracing::warn!(%tenant, %epoch, %error, "cannot revoke a member's lease");
-            sleep(RETRY_DELAY).await;
-        }
+        let put = || {
+            let put = self
+                .process
+                .store
+                .put(&key, Default::default(), Priority::Commit);
+            put.inspect_err(
+                |error| tracing::warn!(%tenant, %epoch, %error, "cannot revoke a member's lease"),
+            )
+        };
+        REVOCATION_RETRY_POLICY.retry(put).await;
     }
 
     /// Has some server take over if the owner has failed, and forgets the entries of `epoch` once it has ended.

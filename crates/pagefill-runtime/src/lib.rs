@@ -1,0 +1,11 @@
+//! Concurrency primitives that know nothing of databases or clusters.
+
+mod byte_budget;
+mod next_flight;
+mod retry;
+mod single_flight;
+
+pub use byte_budget::{BudgetScope, ByteBudget, Reservation};
+pub use next_flight::{Flight, NextFlight};
+pub use retry::{Backoff, RetryPolicy, add_jitter};
+pub use single_flight::SingleFlight;
