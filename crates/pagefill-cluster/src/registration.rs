@@ -23,7 +23,7 @@ use crate::{
     peers::{Peers, failure_detector::FAILURE_TIMEOUT},
     placement::are_partners,
     process::Process,
-    replication::leases::LeaseRenewal,
+    replication::lease_renewal::LeaseRenewal,
     transport::Lane,
     version::VersionRange,
 };

@@ -2,10 +2,10 @@
 
 pub(crate) mod drain;
 pub(crate) mod owner_operations;
-pub(crate) mod restore;
+mod restore;
 pub(crate) mod servers;
-pub(crate) mod tenant_list;
-pub(crate) mod tenant_settings;
+mod tenant_list;
+mod tenant_settings;
 pub(crate) mod tenant_status;
 pub(crate) mod tenants;
 pub(crate) mod usage;

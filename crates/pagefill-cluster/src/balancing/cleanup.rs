@@ -1,16 +1,21 @@
-//! Frees the disk space of tenants that have left this server.
+//! Frees the memory of idle tenants, and the disk space of those that have left this server.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagefill_format::TenantName;
+use pagefill_storage::run_blocking;
 use pagefill_volume::BackgroundLimits;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::balancing::Balancer;
 
 /// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const RATE_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Balancer {
     async fn delete_unused_directories(&self) -> std::io::Result<()> {
@@ -67,6 +72,23 @@ impl Balancer {
             due_at = Instant::now() + CLEANUP_INTERVAL;
             if let Err(error) = self.delete_unused_directories().await {
                 tracing::warn!(%error, "cannot list the tenant directories");
+            }
+        }
+    }
+
+    /// Updates each replica's request rate, and frees what an idle one does not need.
+    pub async fn run_replica_sweeps(self: Arc<Self>) {
+        loop {
+            sleep(RATE_INTERVAL).await;
+            for replica in self.replicas.list_replicas() {
+                replica.log.lock_head().remove_expired_idempotency_records();
+                let request_count = replica.request_count.swap(0, Relaxed);
+                replica
+                    .requests_per_second
+                    .store(request_count / RATE_INTERVAL.as_secs(), Relaxed);
+                if request_count == 0 {
+                    run_blocking(move || replica.database.drop_idle_connections()).await;
+                }
             }
         }
     }

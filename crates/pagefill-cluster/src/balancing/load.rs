@@ -6,14 +6,12 @@ use std::{
 };
 
 use pagefill_format::get_standby_budget;
-use pagefill_storage::run_blocking;
 use pagefill_volume::BackgroundLimits;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{balancing::Balancer, placement::Load, replication::replica::Replica};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(500);
-const RATE_INTERVAL: Duration = Duration::from_secs(30);
 /// A server whose workers have not run its heartbeat for this long is stalled, and fails its pings.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(10);
 
@@ -140,23 +138,6 @@ impl Balancer {
             self.update_load();
             for (_, owner) in self.replicas.list_owners() {
                 owner.write_access.release_overdue_holder();
-            }
-        }
-    }
-
-    /// Updates each replica's request rate, and frees what an idle one does not need.
-    pub async fn run_replica_sweeps(self: Arc<Self>) {
-        loop {
-            sleep(RATE_INTERVAL).await;
-            for replica in self.replicas.list_replicas() {
-                replica.log.lock_head().remove_expired_idempotency_records();
-                let request_count = replica.request_count.swap(0, Relaxed);
-                replica
-                    .requests_per_second
-                    .store(request_count / RATE_INTERVAL.as_secs(), Relaxed);
-                if request_count == 0 {
-                    run_blocking(move || replica.database.drop_idle_connections()).await;
-                }
             }
         }
     }

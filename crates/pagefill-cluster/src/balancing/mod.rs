@@ -1,9 +1,9 @@
 //! Measures this server's load, and applies `placement` to the cluster.
 
-pub(crate) mod cleanup;
+mod cleanup;
 pub(crate) mod group_selection;
-pub(crate) mod load;
-pub(crate) mod rebalancing;
+mod load;
+mod rebalancing;
 
 use std::sync::Arc;
 

@@ -1,16 +1,16 @@
 //! Admits and runs the SQL that reaches this server.
 
 pub(crate) mod admission;
-pub(crate) mod backpressure;
-pub(crate) mod grant;
-pub(crate) mod idempotency;
-pub(crate) mod job;
+mod backpressure;
+mod grant;
+mod idempotency;
+mod job;
 pub(crate) mod metering;
-pub(crate) mod pipeline;
-pub(crate) mod request_handlers;
-pub(crate) mod sessions;
+mod pipeline;
+mod request_handlers;
+mod sessions;
 pub(crate) mod streams;
-pub(crate) mod write_admission;
+mod write_admission;
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 
 pub(crate) mod group_change;
 pub(crate) mod handover;
-pub(crate) mod open_limit;
+mod open_limit;
 pub(crate) mod owner_lookup;
 pub(crate) mod store_access;
 pub(crate) mod successor_requests;

@@ -1,6 +1,6 @@
 //! The cluster's keys and their rotation.
 
-pub(crate) mod retirement;
+mod retirement;
 pub(crate) mod ring;
 pub(crate) mod rotation;
 

@@ -30,7 +30,7 @@ use crate::{
     process::{Process, data_directory::open_directories},
     registration::Registration,
     replication::{
-        Replication, TenantTasks, leases::LeaseRenewal, owner::Owner, replica::Replica,
+        Replication, TenantTasks, lease_renewal::LeaseRenewal, owner::Owner, replica::Replica,
         replica_table::ReplicaTable,
     },
     routing::{Router, routes::RouteTable},

@@ -1,7 +1,7 @@
 //! The server: its subsystems and its life cycle.
 
-pub(crate) mod composition;
-pub(crate) mod dispatch;
+mod composition;
+mod dispatch;
 
 use std::{sync::Arc, time::Duration};
 
@@ -35,7 +35,8 @@ use crate::{
     process::Process,
     registration::Registration,
     replication::{
-        Replication, leases::LeaseRenewal, replica_table::ReplicaTable, wal::mark::MarkWriter,
+        Replication, lease_renewal::LeaseRenewal, replica_table::ReplicaTable,
+        wal::mark::MarkWriter,
     },
     routing::{Router, routes::RouteTable},
     standby::{Follower, updates::StandbyUpdates},

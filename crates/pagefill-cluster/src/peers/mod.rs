@@ -2,9 +2,9 @@
 
 pub(crate) mod failure_detector;
 pub(crate) mod inbound;
-pub(crate) mod notice_probe;
-pub(crate) mod outage;
-pub(crate) mod pings;
+mod notice_probe;
+mod outage;
+mod pings;
 pub(crate) mod request_lease;
 
 use std::{

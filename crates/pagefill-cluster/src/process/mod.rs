@@ -1,6 +1,6 @@
 //! This server process: its identity, options, store and life cycle. Every subsystem has it.
 
-pub(crate) mod bucket_lease;
+mod bucket_lease;
 pub(crate) mod data_directory;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};

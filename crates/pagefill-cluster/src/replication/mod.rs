@@ -1,17 +1,17 @@
 //! The tenants that this server has open, and the groups that make their commits durable.
 
 pub(crate) mod commit;
-pub(crate) mod commit_notice;
+mod commit_notice;
 pub(crate) mod follower_state;
 pub(crate) mod group;
-pub(crate) mod leases;
-pub(crate) mod opening;
+pub(crate) mod lease_renewal;
+mod opening;
 pub(crate) mod owner;
-pub(crate) mod probes;
-pub(crate) mod redirects;
+mod probes;
+mod redirects;
 pub(crate) mod replica;
 pub(crate) mod replica_table;
-pub(crate) mod shipping;
+mod shipping;
 pub(crate) mod standby_feed;
 pub(crate) mod wal;
 

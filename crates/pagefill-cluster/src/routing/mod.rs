@@ -1,12 +1,12 @@
 //! Takes a request to a server that can answer it.
 
-pub(crate) mod attempts;
-pub(crate) mod candidates;
-pub(crate) mod crash_limit;
+mod attempts;
+mod candidates;
+mod crash_limit;
 pub(crate) mod rounds;
-pub(crate) mod router;
+mod router;
 pub(crate) mod routes;
-pub(crate) mod sweeps;
+mod sweeps;
 
 use std::sync::Arc;
 

@@ -1,8 +1,8 @@
 //! Keeps a tenant's standby current.
 
-pub(crate) mod follower;
+mod follower;
 pub(crate) mod updates;
-pub(crate) mod working_set;
+mod working_set;
 
 use std::sync::Arc;
 

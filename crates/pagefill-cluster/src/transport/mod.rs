@@ -1,7 +1,7 @@
 //! Carries bytes between servers that have a cluster key in common.
 
-pub(crate) mod framing;
-pub(crate) mod listener;
+mod framing;
+mod listener;
 pub(crate) mod socket;
 pub(crate) mod tcp;
 pub(crate) mod tls;

@@ -30,6 +30,7 @@ mod late_requests;
 mod leases;
 mod liveness;
 mod log_probes;
+mod module_order;
 mod placement;
 mod recovery;
 mod registration;

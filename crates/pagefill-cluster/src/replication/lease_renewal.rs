@@ -4,14 +4,14 @@
 //! successor that cannot reach a member writes a revocation there, and waits for the lease to end.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
 use derive_new::new;
 use futures::TryStreamExt;
 use pagefill_format::TenantName;
-use pagefill_protocol::{Event, READ_LEASE};
+use pagefill_protocol::Event;
 use pagefill_runtime::add_jitter;
 use pagefill_storage::{LeaseStart, Notice};
 use pagefill_store::{Priority, Store, StoreError};
@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::{
     error::StartError,
     membership::registry::Registry,
-    process::{Process, bucket_lease::MAX_CLOCK_GAIN},
+    process::Process,
     replication::{Replication, owner::DURABILITY_TIMEOUT, replica_table::ReplicaTable},
     routing::Router,
 };
@@ -87,8 +87,7 @@ impl LeaseRenewal {
             }
             finished_keys.push(entry.key);
         }
-        let previous = *self.process.bucket_lease.start.lock();
-        let lapse = previous.map_or(Duration::ZERO, |start| start.get_age());
+        let lapse = self.process.bucket_lease.get_age();
         if lapse > MAX_LAPSE {
             _ = self
                 .process
@@ -97,12 +96,7 @@ impl LeaseRenewal {
             // A later step of the wall clock must not renew the lease.
             return std::future::pending().await;
         }
-        if previous.is_some_and(|start| start.get_suspended_time() > MAX_CLOCK_GAIN) {
-            // A read lease from before the stop must end too.
-            sleep(READ_LEASE).await;
-        }
-        *self.process.bucket_lease.start.lock() = Some(start);
-        (self.process.bucket_lease.is_pinged_without_lease).store(false, Relaxed);
+        self.process.bucket_lease.renew(start).await;
         if !self.process.store.has_unanswered_gets() {
             (self.process.bucket_lease.is_store_unreachable).send_if_modified(std::mem::take);
         }
