@@ -12,6 +12,8 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+import pagefill
+
 from cluster import TIMEOUT_SECONDS, Cluster, send_request, start_cluster
 
 SOURCE_DIRECTORY = Path(__file__).parent
@@ -60,6 +62,9 @@ class TenantTestCase(unittest.TestCase):
 
     def get_url(self, scheme: str = "http") -> str:
         return f"{scheme}://{self.address}/t/{self.tenant}/"
+
+    def connect(self, **options: Any) -> pagefill.Connection:
+        return self.enterContext(closing(pagefill.connect(self.get_url(), self.token, **options)))
 
     def query_rows(self, sql: str) -> Any:
         """Runs `sql` over plain HTTP, so that no driver checks its own writes."""

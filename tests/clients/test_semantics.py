@@ -1,5 +1,7 @@
 """Cases in which a real client could lose data or get a wrong answer without any error."""
 
+import sqlite3
+
 from load_balancer import start_load_balancer
 from tenant_case import TenantTestCase
 
@@ -27,6 +29,28 @@ class StatementTest(TenantTestCase):
         self.assertEqual(self.query_rows("SELECT count(*) FROM parent"), [(0,)])
         self.assertEqual(self.query_rows("SELECT count(*) FROM child"), [(2,)])
 
+    def test_names_that_are_not_utf8_work(self) -> None:
+        script = """
+            CREATE TABLE t (id INTEGER PRIMARY KEY, caf$ TYP$);
+            CREATE TABLE log (id);
+            CREATE INDEX index$ ON t (caf$);
+            CREATE TRIGGER trigger$ AFTER INSERT ON t BEGIN INSERT INTO log VALUES (new.id); END;
+        """
+
+        def edit_names(file: bytes) -> bytes:
+            for name in [b"caf", b"TYP", b"index", b"trigger"]:
+                file = file.replace(name + b"$", name + b"\xe9")
+            return file
+
+        self.create_tenant(script, edit_names)
+        connection = self.connect(isolation_level=None)
+        connection.execute("INSERT INTO t VALUES (1, 'a')")
+        cursor = connection.execute("SELECT * FROM t JOIN log USING (id)")
+        self.assertEqual([column[0] for column in cursor.description], ["id", "caf\ufffd"])
+        self.assertEqual(cursor.fetchall(), [(1, "a")])
+        for sql in ["REINDEX", "ALTER TABLE t RENAME TO u", "DROP TABLE u"]:
+            connection.execute(sql)
+
     def test_unpaired_surrogate_is_stored_as_replacement_character(self) -> None:
         self.create_tenant()
         for scheme in ["http", "ws"]:
@@ -51,6 +75,16 @@ class FaultTest(TenantTestCase):
         for scheme in ["http", "ws"]:
             self.run_javascript(["semantics.ts", "failTransfer"], scheme, self.fail_page_reads)
             self.cluster.set_store_faults([])
+
+    def test_integrity_check_reports_a_failed_page_read_as_an_error(self) -> None:
+        self.create_incomplete_tenant()
+        self.fail_page_reads()
+        connection = self.connect(isolation_level=None)
+        with self.assertRaisesRegex(sqlite3.OperationalError, "disk I/O error"):
+            connection.execute("PRAGMA integrity_check").fetchone()
+        with self.assertRaisesRegex(sqlite3.OperationalError, "disk I/O error"):
+            connection.execute("CREATE TABLE report AS SELECT * FROM pragma_integrity_check")
+        self.assertEqual(self.query_rows("SELECT * FROM sqlite_schema WHERE name = 'report'"), [])
 
     def test_rolling_restart_fails_no_websocket_insert(self) -> None:
         self.create_tenant("CREATE TABLE t (value)")

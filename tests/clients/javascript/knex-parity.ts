@@ -249,6 +249,10 @@ test("what differs from a file is exact or an error", async (context) => {
   for (const sql of ["savepoint a", "create temp table scratch (value)"]) {
     await assert.rejects(database.raw(sql), { code: "STREAM_STATE_DISCARDED" });
   }
+  for (const name of ["last_insert_rowid", "changes"]) {
+    await assert.rejects(database.raw(`select ${name}()`), { code: "STREAM_STATE_DISCARDED" });
+  }
+  await assert.rejects(database.raw("select 1e999"), { code: "VALUE_NOT_REPRESENTABLE" });
   await assert.rejects(database.raw("pragma recursive_triggers = ("), /syntax error/);
   assert.deepEqual(await database("parent").pluck("id"), [1, 2]);
 });
