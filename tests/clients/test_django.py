@@ -26,6 +26,7 @@ from django.db import (
 )
 from django.db.models import functions
 from django.db.utils import ConnectionHandler
+from django.test.utils import CaptureQueriesContext
 from django.utils import timezone
 
 from cluster import allocate_addresses
@@ -244,6 +245,13 @@ class BackendTest(DjangoTestCase):
         # The first `close()` ends the stream of the schema editor's pragmas.
         self.assertLessEqual(len(bodies), 11, bodies)
         self.assertEqual(self.proxy.socket_count, socket_count)
+
+    def test_logged_query_has_its_values_and_needs_no_request(self) -> None:
+        with CaptureQueriesContext(connections["default"]) as queries:
+            request_count = len(self.proxy.request_bodies)
+            connections["default"].cursor().execute("SELECT %s, %s", ["it's", b"\0"])
+        self.assertEqual([query["sql"] for query in queries], ["SELECT 'it''s', X'00'"])
+        self.assertEqual(len(self.proxy.request_bodies), request_count + 1)
 
     def test_failed_immediate_begin_leaves_autocommit_on(self) -> None:
         connections["default"].transaction_mode = "IMMEDIATE"

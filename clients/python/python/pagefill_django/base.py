@@ -23,7 +23,6 @@ class DatabaseFeatures(features.DatabaseFeatures):  # type: ignore[misc]
     # Django derives these from the version of Python's own SQLite.
     can_alter_table_drop_column = True
     can_return_columns_from_insert = True
-    test_db_allows_multiple_connections = True
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):  # type: ignore[misc]

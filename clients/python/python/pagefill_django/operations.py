@@ -1,6 +1,8 @@
 """Date lookups and `flush` in plain SQL, since a server lacks the functions that Django gives SQLite."""
 
+import sqlite3
 from collections.abc import Sequence
+from contextlib import closing
 
 from django.db import NotSupportedError
 from django.db.backends.sqlite3 import operations
@@ -99,11 +101,12 @@ class DatabaseOperations(operations.DatabaseOperations):  # type: ignore[misc]
     ) -> Expression:
         return self.format_expression(f"(time({WHOLE_SECONDS}) || {FRACTION})", sql, params, tzname)
 
-    def last_executed_query(self, cursor: object, sql: str, params: Parameters) -> str:
-        """Django's SQLite backend would run a query to quote `params`."""
-        return str(
-            super(operations.DatabaseOperations, self).last_executed_query(cursor, sql, params)
-        )
+    def _quote_params_for_last_executed_query(self, params: Parameters) -> tuple[str, ...]:
+        """Django would send a query to the server for each one that it logs."""
+        with closing(sqlite3.connect(":memory:")) as local:
+            return tuple(
+                local.execute("SELECT quote(?)", [value]).fetchone()[0] for value in params
+            )
 
     def _references_graph(self, table_name: str) -> list[str]:
         """Returns `table_name` and the tables that depend on it. Django's query needs REGEXP."""
