@@ -20,9 +20,10 @@ function useExtendedCode(_key, value) {
 async function fetchPipeline(request, pragmas, timeoutMs) {
   let body = await request.text();
   const pipeline = pragmas.length > 0 && JSON.parse(body);
-  const pragmaCount = pipeline && !pipeline.baton ? pragmas.length : 0;
-  if (pragmaCount > 0) {
-    pipeline.requests.unshift(...pragmas.map((sql) => ({ type: "execute", stmt: { sql } })));
+  // The server refuses a pragma that only other pragmas follow before its stream closes.
+  const prefix = pipeline && !pipeline.baton ? [...pragmas, "SELECT 1"] : [];
+  if (prefix.length > 0) {
+    pipeline.requests.unshift(...prefix.map((sql) => ({ type: "execute", stmt: { sql } })));
     body = JSON.stringify(pipeline);
   }
   const response = await fetch(request.url, {
@@ -33,11 +34,11 @@ async function fetchPipeline(request, pragmas, timeoutMs) {
     signal: AbortSignal.timeout(timeoutMs),
   });
   const text = await response.text();
-  if (!response.ok || (pragmaCount === 0 && !text.includes('"extended_code"'))) {
+  if (!response.ok || (prefix.length === 0 && !text.includes('"extended_code"'))) {
     return new Response(text, response);
   }
   const result = JSON.parse(text, useExtendedCode);
-  for (const { error } of result.results.splice(0, pragmaCount)) {
+  for (const { error } of result.results.splice(0, prefix.length)) {
     if (error) {
       throw new Error(`a pragma of the connection has failed: ${error.message}`);
     }

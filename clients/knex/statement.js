@@ -1,6 +1,7 @@
 // Recognizes the statements that change the state of a connection.
 
-const COMMENT_OR_QUOTE_PATTERN = /--[^\n]*|\/\*.*?(?:\*\/|$)|'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*]/gs;
+const COMMENT_OR_QUOTE_PATTERN =
+  /--[^\n]*|\/\*.*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*]?/gs;
 /** Matches the start of every other statement, which is then not split into tokens. */
 const DATA_STATEMENT_PATTERN = /^\s*(select|insert|update|delete|with)\b/i;
 // The patterns below apply to the result of `normalizeSql`.

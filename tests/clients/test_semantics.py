@@ -46,7 +46,7 @@ class StatementTest(TenantTestCase):
         connection = self.connect(isolation_level=None)
         connection.execute("INSERT INTO t VALUES (1, 'a')")
         cursor = connection.execute("SELECT * FROM t JOIN log USING (id)")
-        self.assertEqual([column[0] for column in cursor.description], ["id", "caf\ufffd"])
+        self.assertEqual([column[0] for column in cursor.description or ()], ["id", "caf\ufffd"])
         self.assertEqual(cursor.fetchall(), [(1, "a")])
         for sql in ["REINDEX", "ALTER TABLE t RENAME TO u", "DROP TABLE u"]:
             connection.execute(sql)

@@ -253,6 +253,12 @@ test("what differs from a file is exact or an error", async (context) => {
     await assert.rejects(database.raw(`select ${name}()`), { code: "STREAM_STATE_DISCARDED" });
   }
   await assert.rejects(database.raw("select 1e999"), { code: "VALUE_NOT_REPRESENTABLE" });
+  await database.raw("pragma foreign_keys = off");
+  await assert.rejects(database.raw("-- empty"), { code: "SQL_NO_STATEMENT" });
+  await assert.rejects(database.raw("[".repeat(1_000_000)), { code: "SQLITE_ERROR" });
+  for (const sql of ["pragma defer_foreign_keys", "pragma journal_mode = wal", "vacuum"]) {
+    await database.raw(sql);
+  }
   await assert.rejects(database.raw("pragma recursive_triggers = ("), /syntax error/);
   assert.deepEqual(await database("parent").pluck("id"), [1, 2]);
 });
