@@ -1,5 +1,6 @@
 # Bug 249: after a failover inside a transaction, every query of a Knex instance fails
 
+- **Replaced:** `pagefill-knex` [has no such state](orm-adapters.md), and is the documented dialect. The rest concerns `@libsql/knex-libsql`.
 - **Status:** narrowed. It is fixed for a WebSocket whose `COMMIT` got `STREAM_EXPIRED`, and open otherwise.
 - **Found by:** a model-run check of the clients.
 - **Case:** `tests/cases/clients/knex_stays_expired.py`. With `--http` it is an expected failure, as is `knex_stays_expired_after_refused_commit.py`.

@@ -1,6 +1,7 @@
 # Bug 284: MikroORM cannot update or delete in a transaction
 
 - **Status:** closed, because the driver is [refused](refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
+- **Replacement:** MikroORM updates and deletes in transactions on [`pagefill-knex`](orm-adapters.md). Test: `tests/clients/javascript/mikro-orm.ts`.
 - **Found by:** a model-run check of the client fixes.
 - **Case:** `tests/cases/clients/write_after_cursor_begin_is_refused.py`, also with `--mikro`, which needs `@mikro-orm/libsql` 6.
 - **Symptom:** 5 of 5 `flush()` calls fail with `STREAM_STATE_DISCARDED`, with default settings and no fault. Nothing is applied. `2c31e40` fails only a connection's first one.

@@ -1,6 +1,23 @@
 // The `fetch` of @libsql/client, which adds what that lacks: a timeout, pragmas that precede a
 // transaction, and SQLite's extended error codes.
 
+const MAX_QUOTED_BODY_LENGTH = 200;
+const SERVER_FAILURES = ["500 OUTCOME_UNKNOWN", "500 INTERNAL", "503 UNAVAILABLE"];
+
+/**
+ * A proxy's error can have the same fields, although it has forwarded the request.
+ * @param {number} status
+ * @param {string} body
+ * @returns {boolean}
+ */
+function isServerError(status, body) {
+  try {
+    return SERVER_FAILURES.includes(`${status} ${JSON.parse(body).code}`);
+  } catch {
+    return false;
+  }
+}
+
 /**
  * A reviver for `JSON.parse`. @libsql/client reads only an error's `code` and `message`.
  * @param {string} _key
@@ -34,6 +51,9 @@ async function fetchPipeline(request, pragmas, timeoutMs) {
     signal: AbortSignal.timeout(timeoutMs),
   });
   const text = await response.text();
+  if (response.status >= 500 && !isServerError(response.status, text)) {
+    throw new Error(`HTTP status ${response.status}: ${text.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
+  }
   if (!response.ok || (prefix.length === 0 && !text.includes('"extended_code"'))) {
     return new Response(text, response);
   }

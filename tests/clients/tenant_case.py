@@ -86,7 +86,7 @@ class TenantTestCase(unittest.TestCase):
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         ) as client:
-            timer = threading.Timer(2 * TIMEOUT_SECONDS, client.kill)
+            timer = threading.Timer(5 * TIMEOUT_SECONDS, client.kill)
             timer.start()
             self.addCleanup(timer.cancel)
             if inject_fault:

@@ -58,9 +58,9 @@ class BlockingTest(DialectTestCase):
         super().setUp()
         self.engine = self.create_engine()
 
-    def create_engine(self, query: str = "") -> sa.Engine:
+    def create_engine(self, query: str = "", **options: Any) -> sa.Engine:
         """With one connection, every later block gets the one that has met a fault."""
-        return sa.create_engine(self.url + query, pool_size=1, max_overflow=0)
+        return sa.create_engine(self.url + query, pool_size=1, max_overflow=0, **options)
 
     def test_rollback_undoes_a_savepoint_that_began_the_transaction(self) -> None:
         with self.engine.connect() as connection:
@@ -95,6 +95,29 @@ class BlockingTest(DialectTestCase):
         with self.engine.connect() as connection:
             insert_parent(connection, "undone")
         self.assert_names("0", "1")
+
+    def test_isolation_level_overrides_the_url_until_the_connection_is_returned(self) -> None:
+        def get_mode(engine: sa.Engine) -> tuple[object, object]:
+            with engine.connect() as connection:
+                return connection.connection.autocommit, connection.connection.isolation_level
+
+        queries = ["?autocommit=false", "?autocommit=true", "?isolation_level=IMMEDIATE"]
+        for query in queries:
+            engine = self.create_engine(query)
+            initial_mode = get_mode(engine)
+            for level, name in ("AUTOCOMMIT", query), ("SERIALIZABLE", "undone"):
+                with engine.execution_options(isolation_level=level).connect() as connection:
+                    insert_parent(connection, name)
+                self.assertEqual(get_mode(engine), initial_mode)
+        self.assert_names(*queries)
+
+    def test_engine_level_autocommit_overrides_the_url(self) -> None:
+        engine = self.create_engine("?autocommit=false", isolation_level="AUTOCOMMIT")
+        with engine.execution_options(isolation_level="SERIALIZABLE").connect() as connection:
+            insert_parent(connection, "undone")
+        with engine.connect() as connection:
+            insert_parent(connection, "kept")
+        self.assert_names("kept")
 
     def test_reads_are_part_of_the_transaction_with_autocommit_false(self) -> None:
         with self.create_engine("?autocommit=false").connect() as connection:
@@ -193,8 +216,10 @@ class BlockingTest(DialectTestCase):
 class GreenletTest(BlockingTest):
     """Runs the same tests on the async dialect, as `AsyncConnection.run_sync` would."""
 
-    def create_engine(self, query: str = "") -> sa.Engine:
-        return create_async_engine(self.url + query, pool_size=1, max_overflow=0).sync_engine
+    def create_engine(self, query: str = "", **options: Any) -> sa.Engine:
+        return create_async_engine(
+            self.url + query, pool_size=1, max_overflow=0, **options
+        ).sync_engine
 
     def _callTestMethod(self, method: Callable[[], None]) -> None:
         asyncio.run(greenlet_spawn(method))

@@ -13,6 +13,7 @@ const FAULTS: [Fault, string, string, boolean][] = [
   ["lost request", "OUTCOME_UNKNOWN", "UNAVAILABLE", false],
   ["lost response", "OUTCOME_UNKNOWN", "UNAVAILABLE", true],
   ["proxy error", "OUTCOME_UNKNOWN", "UNAVAILABLE", true],
+  ["JSON proxy error", "OUTCOME_UNKNOWN", "UNAVAILABLE", true],
   ["refusal", "OVERLOADED", "OVERLOADED", false],
   ["no listener", "UNAVAILABLE", "UNAVAILABLE", false],
 ];

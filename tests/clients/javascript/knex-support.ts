@@ -25,7 +25,8 @@ export async function openEmptyTenant(config: Knex.Config = {}): Promise<Knex> {
   return openTenant(config);
 }
 
-export type Fault = "lost request" | "lost response" | "proxy error" | "refusal" | "no listener";
+export type Fault =
+  "lost request" | "lost response" | "proxy error" | "JSON proxy error" | "refusal" | "no listener";
 
 /** Fails the next request whose body contains `text`. */
 export function injectFault(text: string, fault: Fault): void {
@@ -33,10 +34,13 @@ export function injectFault(text: string, fault: Fault): void {
   globalThis.fetch = async (input, init) => {
     if (!String(init?.body).includes(text)) return sendRequest(input, init);
     globalThis.fetch = sendRequest;
-    if (fault === "lost response" || fault === "proxy error") {
+    if (fault === "lost response" || fault.endsWith("proxy error")) {
       await (await sendRequest(input, init)).text();
     }
     if (fault === "proxy error") return new Response("<html>Bad Gateway</html>", { status: 502 });
+    if (fault === "JSON proxy error") {
+      return Response.json({ code: "TIMEOUT", message: "no response" }, { status: 504 });
+    }
     if (fault === "refusal") {
       return Response.json({ code: "OVERLOADED", message: "try again" }, { status: 429 });
     }

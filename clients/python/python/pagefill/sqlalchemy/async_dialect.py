@@ -34,6 +34,10 @@ class AdaptedConnection(AsyncAdapt_terminate, AsyncAdapt_dbapi_connection):
     def autocommit(self) -> Any:
         return self._connection.autocommit
 
+    @autocommit.setter
+    def autocommit(self, mode: int) -> None:
+        self._connection.autocommit = mode
+
     @property
     def in_transaction(self) -> Any:
         return self._connection.in_transaction

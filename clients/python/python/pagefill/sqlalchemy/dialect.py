@@ -10,6 +10,7 @@ from sqlalchemy.engine import URL, Dialect
 
 import pagefill
 
+LEGACY_CONTROL = pagefill.LEGACY_TRANSACTION_CONTROL
 URL_FORM = "sqlite+pagefill://:TOKEN@HOST:PORT/t/TENANT/"
 # The query parameters that are arguments of `pagefill.connect`.
 OPTION_PARSERS: dict[str, Any] = {
@@ -24,11 +25,17 @@ OPTION_PARSERS: dict[str, Any] = {
 def begin_transaction(connection: Any, level: str | None) -> None:
     """Begins the transaction that the driver would begin only at the first change of rows."""
     begins_implicitly = (
-        connection.autocommit == pagefill.LEGACY_TRANSACTION_CONTROL
-        and connection.isolation_level is not None
+        connection.autocommit == LEGACY_CONTROL and connection.isolation_level is not None
     )
     if begins_implicitly and not connection.in_transaction:
         connection.execute(f"BEGIN {level or connection.isolation_level}")
+
+
+def set_mode(connection: Any, autocommit: int, isolation_level: str | None) -> None:
+    """As in `sqlite3`, `isolation_level` has an effect only under legacy transaction control."""
+    connection.autocommit = LEGACY_CONTROL
+    connection.isolation_level = isolation_level
+    connection.autocommit = autocommit
 
 
 class PagefillCompiler(SQLiteCompiler):
@@ -110,7 +117,28 @@ class PagefillDialect(SQLiteDialect_pysqlite):
         return "SERIALIZABLE"
 
     def set_isolation_level(self, dbapi_connection: Any, level: str) -> None:
-        dbapi_connection.isolation_level = None if level == "AUTOCOMMIT" else ""
+        autocommit, begin_level = self.get_initial_mode(dbapi_connection)
+        if level == "AUTOCOMMIT":
+            set_mode(dbapi_connection, LEGACY_CONTROL, None)
+        else:
+            autocommit = LEGACY_CONTROL if autocommit is True else autocommit
+            set_mode(dbapi_connection, autocommit, begin_level or "")
+
+    def reset_isolation_level(self, dbapi_conn: Any) -> None:
+        if self._on_connect_isolation_level is None:
+            set_mode(dbapi_conn, *self.get_initial_mode(dbapi_conn))
+        else:
+            self.set_isolation_level(dbapi_conn, self._on_connect_isolation_level.upper())
+
+    def get_initial_mode(self, dbapi_connection: Any) -> Any:
+        """Returns `autocommit` and `isolation_level` as they were at the first call."""
+        mode = (dbapi_connection.autocommit, dbapi_connection.isolation_level)
+        return vars(self.get_driver_connection(dbapi_connection)).setdefault("_initial_mode", mode)
+
+    def detect_autocommit_setting(self, dbapi_conn: Any) -> bool:
+        if dbapi_conn.autocommit == LEGACY_CONTROL:
+            return dbapi_conn.isolation_level is None
+        return bool(dbapi_conn.autocommit)
 
     def is_disconnect(self, e: Any, connection: Any, cursor: Any) -> bool:
         """The driver reconnects by itself, unless it cannot restore the connection's state."""
