@@ -5,7 +5,7 @@
 - **Fix:** SQLite is built with `SQLITE_ALLOW_ROWID_IN_VIEW`, and the binary turns that mode off at start. The import compiles a read of
   each view and the writes that fire each trigger in both modes, and refuses the schema if the bytecode differs, or if only the old mode
   compiles it. SQLite fixes the mode when it initializes, so a child process runs the old one. Only objects whose text has a rowid name are compared.
-- **Case:** `tests/cases/migration/import_rebinds_rowid_of_view.py`, with Debian's 3.40.1 and conda-forge's 3.46.1 and 3.50.4. Of 27 schemas, 19 are
+- **Case:** `tests/cases/migration/import_rebinds_rowid_of_view.py`, with Debian's 3.40.1 and conda-forge's 3.46.1 and 3.50.4. Of 37 schemas, 25 are
   refused, and the others keep their meaning. With `0fdca77`, several delete every row.
 - **Tests:** `import::schema_that_uses_the_rowid_of_a_view_is_refused` and `import::views_of_a_tenant_have_no_rowid`.
 - **Cost:** a schema written for a newer SQLite is refused if it is ambiguous in this way, since a file does not say which build uses it. A table's
@@ -26,6 +26,18 @@ files of every other build:
 | `SELECT rowid, price FROM items JOIN v ON item = 1` | 3 rows | "ambiguous column name" |
 
 A rule on tokens was rejected too. It must either parse scopes, or refuse the usual FTS5 trigger that reads a view with a column named `rowid`.
+
+**Joins.** The old mode of 3.55.0 is not 3.40.1. Where a `FROM` has two candidates, 3.40.1 sees no rowid, and goes on to an alias, an outer
+column or a string. 3.55.0 fails, or takes the table's rowid if a subquery precedes it. So both modes missed
+`SELECT price AS oid FROM items JOIN prices USING (price) WHERE oid = 10`, as `0fdca77` did, and a `DELETE` of that form removed other rows.
+Random views and triggers showed it: of 442 for which 3.40.1 and a tenant differ, the import accepted 46.
+
+The import now also compiles the schema once for each rowid name, with a suffix on every occurrence. A statement that still compiles must have
+the same bytecode. It then accepted 5 of 213, all with a parenthesized join. The cost is that an unqualified `"rowid"`, or one that hides an alias
+or an outer column, can be refused without a join too.
+
+Open, as `--undetected` of the case: a rowid name over a parenthesized join, which in 3.40.1 means an outer rowid, and now that of a joined table; and a statement that also uses the same name for
+a real rowid, since the renamed statement then does not compile. Leaving qualified names as they are would turn a declared `NEW.oid` into a rowid.
 
 **The build option** is in `.cargo/config.toml`, which `cargo build`, `cargo test`, `cargo install --path` and the Dockerfile read.
 `cargo install --git` does not, and the environment overrides it, so the binary checks its options at start. A test that links SQLite without

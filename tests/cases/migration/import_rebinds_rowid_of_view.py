@@ -6,12 +6,18 @@ Expected: a refusal, or the source's rows. No schema of `USUAL_SCHEMAS` is refus
 """
 
 import sqlite3
+import sys
 
 from harness import BugFound, Case, Cluster, run_case
 from support.migration import load_requested_sqlite
 from support.sql import try_sql
 
-CASES = [Case(bug=274), Case(bug=274, flags="--sqlite=3.46.1"), Case(bug=274, flags="--sqlite=3.50.4")]
+CASES = [
+    Case(bug=274),
+    Case(bug=274, flags="--sqlite=3.46.1"),
+    Case(bug=274, flags="--sqlite=3.50.4"),
+    Case(bug=274, flags="--undetected", expected_failure=r"AS joined.*expected .*NEW\.oid.*expected "),
+]
 
 TABLES = """
 CREATE TABLE items (price); INSERT INTO items VALUES (10), (20), (30); CREATE INDEX by_price ON items (price);
@@ -41,6 +47,10 @@ USUAL_SCHEMAS = [
     build_trigger("DELETE FROM items WHERE EXISTS (SELECT 1 FROM prices WHERE price = 10 * items.rowid + 10)"),
     build_view("SELECT price FROM prices UNION SELECT oid FROM orders ORDER BY oid"),
     build_view("SELECT items.rowid FROM items JOIN prices USING (price)"),
+    build_view("SELECT rowid AS rowid FROM items WHERE rowid > 1"),
+    build_view('SELECT items."rowid" FROM items WHERE [oid] > 1'),
+    build_view("SELECT oid FROM orders JOIN prices WHERE oid = 2 AND 'oid' != 'OID'"),
+    build_trigger("DELETE FROM items WHERE EXISTS (SELECT 1 FROM orders, prices WHERE items.price = 10 * oid)"),
 ]
 OTHER_SCHEMAS = [
     build_trigger(DELETE.format("prices")),
@@ -68,6 +78,20 @@ OTHER_SCHEMAS = [
     build_view("SELECT (SELECT oid FROM prices) FROM orders"),
     build_view("SELECT rowid FROM prices, items"),
     build_view("SELECT rowid FROM (SELECT price FROM items), items"),
+    build_view("SELECT price AS oid FROM items JOIN prices USING (price) WHERE oid = 10"),
+    build_view('SELECT price AS [OID] FROM (SELECT 10 AS price) JOIN items USING (price) WHERE "oid" = 10'),
+    build_view('SELECT "rowid" FROM (SELECT 10 AS price) JOIN items USING (price)'),
+    build_view("SELECT (SELECT max(oid) FROM items, prices) FROM orders"),
+    build_view("SELECT (SELECT max(oid) FROM items, items AS other) FROM orders"),
+    build_trigger(
+        "DELETE FROM items WHERE rowid IN (SELECT (SELECT max(oid) FROM prices JOIN items USING (price)) FROM orders)"
+    ),
+]
+UNDETECTED_SCHEMAS = [
+    build_view("SELECT (SELECT rowid FROM (orders JOIN prices) AS joined) FROM items"),
+    build_trigger(
+        "INSERT INTO items SELECT price AS oid FROM items JOIN prices USING (price) WHERE oid = 10 * NEW.oid"
+    ),
 ]
 
 
@@ -75,7 +99,8 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--first-byte-ms", "1-2", "--no-fsync")
     cluster.start_servers(1, "--worker-threads", "2", "--wal-size", "8MiB")
     differences, refusal_count = [], 0
-    schemas = USUAL_SCHEMAS + ([] if is_control else OTHER_SCHEMAS)
+    other_schemas = UNDETECTED_SCHEMAS if "--undetected" in sys.argv else OTHER_SCHEMAS
+    schemas = USUAL_SCHEMAS + ([] if is_control else other_schemas)
     for index, (definition, write) in enumerate(schemas):
         tenant, path = f"t{index}", cluster.directory / f"t{index}.db"
         source = sqlite3.connect(path, isolation_level=None)

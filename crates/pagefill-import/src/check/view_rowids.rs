@@ -3,12 +3,17 @@
 //! They have one before SQLite 3.36 and in Debian's 3.40.1. The servers take such a name as an outer
 //! table's rowid, an alias or a string, without an error. So each statement is compiled in both modes,
 //! and the bytecode is compared. The mode is fixed when a process starts, so a child runs the other.
+//!
+//! In a join, those versions see no rowid at all, and take the name as an alias, an outer column or a
+//! string. Neither mode does. So each statement is also compiled with the name replaced by one that no
+//! rowid has. If that succeeds, the bytecode must be the same.
 
 use std::io::{self, Write};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use rusqlite::Connection;
+use pagefill_hrana::lexer::{is_any_keyword, locate_tokens, unquote_name};
+use rusqlite::{Connection, types::ValueRef};
 use serde::{Deserialize, Serialize};
 
 use super::extensions::list_writes;
@@ -21,6 +26,8 @@ const ROWID_CONDITION: &str =
     "(lower(sql) GLOB '*rowid*' OR lower(sql) GLOB '*[^a-z0-9_]oid[^a-z0-9_]*' OR sql LIKE '%oid')";
 /// Ends the error of a write for which a view has no trigger.
 const NO_TRIGGER_MESSAGE: &str = "because it is a view";
+const ROWID_NAMES: [&str; 3] = ["rowid", "oid", "_rowid_"];
+const RENAME_SUFFIX: &str = "_renamed_by_pagefill";
 
 #[derive(Serialize, Deserialize)]
 struct ExplainRequest {
@@ -40,12 +47,50 @@ fn explain_statement(connection: &Connection, sql: &str) -> rusqlite::Result<Vec
         let columns = ["opcode", "p1", "p2", "p3", "p5", "p4"].into_iter();
         let values = columns.take(6 - usize::from(has_address));
         let values: Result<Vec<_>, _> = values.map(|column| row.get_ref(column)).collect();
-        Ok(format!("{:?}", values?))
+        let format_value = |value| match value {
+            ValueRef::Text(text) => String::from_utf8_lossy(text).replace(RENAME_SUFFIX, ""),
+            value => format!("{value:?}"),
+        };
+        Ok(Vec::from_iter(values?.into_iter().map(format_value)).join(" "))
     })?;
     instructions.collect()
 }
 
+/// Appends `RENAME_SUFFIX` to each occurrence of `name` in `sql`.
+fn rename_identifier(sql: &str, name: &str) -> String {
+    let (mut renamed_sql, mut copied_length, mut previous_token) = (String::new(), 0, "");
+    for token in locate_tokens(sql) {
+        if unquote_name(token.text).eq_ignore_ascii_case(name)
+            && !is_any_keyword(previous_token, &["WITHOUT"])
+        {
+            let quote_length = (token.text.len() - name.len()) / 2;
+            let name_end = token.range.end - quote_length;
+            renamed_sql.extend([&sql[copied_length..name_end], RENAME_SUFFIX]);
+            copied_length = name_end;
+        }
+        previous_token = token.text;
+    }
+    renamed_sql + &sql[copied_length..]
+}
+
 impl ExplainRequest {
+    /// Returns the programs in which `name` cannot mean a rowid, if any text has that name.
+    fn explain_without_rowid(&self, name: &str) -> Result<Option<Vec<Program>>> {
+        let rename_all = |texts: &[String]| {
+            texts
+                .iter()
+                .map(|sql| rename_identifier(sql, name))
+                .collect()
+        };
+        let request = Self {
+            definitions: rename_all(&self.definitions),
+            statements: rename_all(&self.statements),
+        };
+        (request.definitions != self.definitions)
+            .then(|| request.explain_statements())
+            .transpose()
+    }
+
     fn explain_statements(&self) -> Result<Vec<Program>> {
         let connection = Connection::open_in_memory()?;
         // A trigger can read the tables that `ANALYZE` creates.
@@ -141,17 +186,28 @@ pub fn check_view_rowids(connection: &Connection) -> Result<()> {
     };
     let legacy_programs = (request.explain_in_child_process())
         .with_context(|| format!("cannot run `pagefill {EXPLAIN_SUBCOMMAND}`"))?;
-    let mut problems = Vec::new();
-    for (index, program) in request.explain_statements()?.iter().enumerate() {
+    let (programs, mut problems) = (request.explain_statements()?, Vec::new());
+    for (index, program) in programs.iter().enumerate() {
         let problem =
             describe_problem(&request.statements[index], program, &legacy_programs[index]);
         problems.extend(problem.map(|problem| format!("\n  {}: {problem}", objects[index])));
+    }
+    for name in ROWID_NAMES {
+        let renamed_programs = request.explain_without_rowid(name)?.unwrap_or_default();
+        for (index, renamed_program) in renamed_programs.iter().enumerate() {
+            if renamed_program.is_ok() && *renamed_program != programs[index] {
+                problems.push(format!(
+                    "\n  {}: `{name}` can mean a table's rowid, or an alias, an outer column or a string",
+                    objects[index]
+                ));
+            }
+        }
     }
     problems.dedup();
     ensure!(
         problems.is_empty(),
         "the schema may use the rowid of a view or subquery, which the servers' SQLite {} lacks; \
-         qualify a `rowid` or `oid` that means an outer table's, or drop or redefine what uses it:{}",
+         qualify a `rowid` or `oid` with its table, or drop or redefine what uses it:{}",
         rusqlite::version(),
         problems.concat()
     );
