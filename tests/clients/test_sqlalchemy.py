@@ -144,6 +144,12 @@ class BlockingTest(DialectTestCase):
         )
         self.assertLess(len(self.proxy.request_bodies), 10)
 
+    def test_unordered_insert_of_many_rows_is_one_statement(self) -> None:
+        statement = sa.insert(Parent).returning(Parent.id)
+        with self.engine.begin() as connection, self.assertRaises(exc.IntegrityError):
+            connection.execute(statement, [{"name": name} for name in "aba"])
+        self.assert_names()
+
     def test_upsert_of_many_rows_returns_those_that_it_wrote(self) -> None:
         statement = insert(Parent).on_conflict_do_nothing().returning(Parent.name)
         with self.engine.begin() as connection:

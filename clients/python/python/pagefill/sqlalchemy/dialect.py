@@ -1,12 +1,13 @@
 """SQLAlchemy's dialect for `sqlite3`, connected to a tenant in place of a file."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, cast
 
 from sqlalchemy import exc, pool, util
 from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.engine import URL, Dialect
+from sqlalchemy.engine.interfaces import ExecuteStyle
 
 import pagefill
 
@@ -56,6 +57,16 @@ class PagefillCompiler(SQLiteCompiler):
 
 
 class PagefillExecutionContext(SQLiteExecutionContext):
+    def pre_exec(self) -> None:
+        """Sends thousands of INSERTs in one request where SQLAlchemy would send one for each row.
+
+        It does that for generated keys, as SQLite does not order the RETURNING rows of one INSERT.
+        """
+        if self.execute_style is ExecuteStyle.INSERTMANYVALUES:
+            plan = cast(Any, self.compiled)._insertmanyvalues
+            if plan.sort_by_parameter_order and plan.sentinel_columns is None:
+                self.execute_style = ExecuteStyle.EXECUTEMANY
+
     def create_server_side_cursor(self) -> Any:
         return self._dbapi_connection.cursor(server_side=True)
 
@@ -65,12 +76,6 @@ class PagefillDialect(SQLiteDialect_pysqlite):
     supports_statement_cache = True
     statement_compiler = PagefillCompiler
     execution_ctx_cls = PagefillExecutionContext
-
-    # SQLite does not order the RETURNING rows of one INSERT, so "insertmanyvalues" would send a
-    # request for each row with a generated key. The driver sends thousands of INSERTs in one.
-    use_insertmanyvalues = False
-    insert_executemany_returning = True
-    insert_executemany_returning_sort_by_parameter_order = True
 
     @classmethod
     def import_dbapi(cls) -> Any:
