@@ -247,10 +247,10 @@ async fn sockets_are_reused_unless_the_server_has_closed_them() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
     connection.execute(INSERTS[0], ()).await.unwrap();
-    proxy.lock_state().closes_sockets = true;
     let mut connection = service.client.connect(&proxy.create_config(TENANT));
     connection.execute(INSERTS[1], ()).await.unwrap();
     assert_eq!(proxy.lock_state().accept_count, 1);
+    proxy.close_sockets();
     let check_closed = || async { Ok((proxy.lock_state().closed_count == 1).then_some(())) };
     (wait_until("the socket is closed", TIMEOUT, check_closed).await).unwrap();
     connection.execute(INSERTS[2], ()).await.unwrap();

@@ -42,8 +42,6 @@ pub struct State {
     pub closed_count: usize,
     /// Behaves as a server that cannot pass on the counters of an expired stream.
     pub removes_restart_baton: bool,
-    /// Closes each socket after one response, without announcing that.
-    pub closes_sockets: bool,
     fault: Option<(Fault, usize)>,
 }
 
@@ -51,6 +49,7 @@ pub struct State {
 struct Shared {
     state: Mutex<State>,
     silence_began: Notify,
+    closure_requested: Notify,
 }
 
 pub struct Proxy {
@@ -71,7 +70,15 @@ impl Proxy {
                 shared.state.lock().unwrap().accept_count += 1;
                 sockets.spawn(async move {
                     let mut socket = BufReader::new(socket);
-                    while let Ok(true) = serve_request(&mut socket, &shared, &http, &url).await {}
+                    let serve = async {
+                        while let Ok(true) = serve_request(&mut socket, &shared, &http, &url).await
+                        {
+                        }
+                    };
+                    tokio::select! {
+                        () = serve => {}
+                        () = shared.closure_requested.notified() => {}
+                    }
                     drop(socket);
                     shared.state.lock().unwrap().closed_count += 1;
                 });
@@ -103,6 +110,10 @@ impl Proxy {
     /// Applies `fault` to the next `request_count` requests.
     pub fn inject_fault(&self, fault: Fault, request_count: usize) {
         self.lock_state().fault = Some((fault, request_count));
+    }
+
+    pub fn close_sockets(&self) {
+        self.shared.closure_requested.notify_waiters();
     }
 
     pub fn remove_fault(&self) {
@@ -139,13 +150,13 @@ async fn serve_request(
         }
     }
     socket.read_exact(&mut body).await?;
-    let (fault, removes_restart_baton, closes_socket) = {
+    let (fault, removes_restart_baton) = {
         let mut state = shared.state.lock().unwrap();
         state.requests.push(String::from_utf8(body.clone())?);
         let fault = state.fault;
         state.fault = fault.and_then(|(fault, count)| (count > 1).then(|| (fault, count - 1)));
         let fault = fault.map(|(fault, _)| fault);
-        (fault, state.removes_restart_baton, state.closes_sockets)
+        (fault, state.removes_restart_baton)
     };
     let (mut status, mut headers, mut text) = (200, String::new(), "{}".to_owned());
     if fault.is_none_or(|fault| fault.is_forwarded) {
@@ -178,5 +189,5 @@ async fn serve_request(
     let is_truncated = symptom == Some(Symptom::TruncatedBody);
     response.truncate(response.len() - usize::from(is_truncated));
     socket.write_all(response.as_bytes()).await?;
-    Ok(!is_truncated && !closes_socket)
+    Ok(!is_truncated)
 }
