@@ -57,7 +57,7 @@ DIFFERENCES = [
     Difference(
         "",
         r"TypeError: .*Connection.* is not (a )?callable|module 'sqlite3' has no attribute "
-        r"'(enable_shared_cache|OptimizedUnicode)'",
+        r"'(enable_shared_cache|OptimizedUnicode|version|version_info)'",
         "the interface is undocumented, or removed from later versions of sqlite3",
     ),
 ]
