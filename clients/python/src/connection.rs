@@ -12,7 +12,7 @@ use pyo3::types::PyIterator;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::{ProgrammingError, convert_error};
-use crate::operation::{Operation, Output, Task, block_on, is_paused, run_blocking};
+use crate::operation::{Operation, Output, Task, block_on, is_paused, run_blocking, run_paused};
 use crate::process::Executor;
 use crate::statement::Statement;
 use crate::values::Adapter;
@@ -127,7 +127,8 @@ fn run_operation(
     let runtime = &session.executor.runtime;
     if is_paused(session.get_id()) {
         return Err(ProgrammingError::new_err(
-            "a signal handler cannot use the connection whose call it has interrupted",
+            "a signal handler, or the iterator of executemany() after its first item, cannot use \
+             the connection during its call",
         ));
     }
     match session.executor.is_async() {
@@ -188,10 +189,16 @@ fn collect_chunk(
     statement: &Statement,
     iterator: &Bound<'_, PyIterator>,
     chunk: &mut Vec<Parameters>,
+    connection_id: usize,
 ) -> PyResult<bool> {
     let (adapter, started_at) = (Adapter::new(iterator.py())?, Instant::now());
     let mut byte_count = 0;
-    for parameters in iterator {
+    // A call from the iterator would overtake the sets that it has already returned.
+    let mut iterator = iterator.clone();
+    while let Some(parameters) = match chunk.is_empty() {
+        true => iterator.next(),
+        false => run_paused(connection_id, || iterator.next()),
+    } {
         let parameters = statement.bind(&parameters?, &adapter)?;
         byte_count += 32 + parameters.estimate_bytes();
         chunk.push(parameters);
@@ -284,7 +291,12 @@ impl Connection {
         returns_rows: bool,
     ) -> PyResult<Py<PyAny>> {
         let mut chunk = Vec::new();
-        let is_last = collect_chunk(statement, iterator, &mut chunk);
+        let is_last = collect_chunk(
+            statement,
+            iterator,
+            &mut chunk,
+            self.get_session(py)?.get_id(),
+        );
         let sql = statement.sql.clone();
         run_call!(self, py, |core| {
             let has_begun = begin_implicitly(core, isolation_level.as_deref());

@@ -20,7 +20,7 @@ use crate::values::convert_result;
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 thread_local! {
-    /// The ids of the connections whose calls are paused on this thread for a signal handler.
+    /// The ids of the connections whose calls are paused on this thread while Python code runs.
     static PAUSED_IDS: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -46,6 +46,14 @@ fn convert_outcome(py: Python<'_>, outcome: Outcome) -> PyResult<Py<PyAny>> {
             "Cannot operate on a closed database.",
         )),
     }
+}
+
+/// Calls `run`, during which this thread cannot start another call of the connection.
+pub fn run_paused<T>(connection_id: usize, run: impl FnOnce() -> T) -> T {
+    PAUSED_IDS.with_borrow_mut(|ids| ids.push(connection_id));
+    let result = run();
+    PAUSED_IDS.with_borrow_mut(Vec::pop);
+    result
 }
 
 pub fn is_paused(connection_id: usize) -> bool {
@@ -78,10 +86,7 @@ pub fn run_blocking(
         if let Ok(outcome) = block_on(py, runtime, slice) {
             return convert_outcome(py, outcome);
         }
-        PAUSED_IDS.with_borrow_mut(|ids| ids.push(connection_id));
-        let result = py.check_signals();
-        PAUSED_IDS.with_borrow_mut(Vec::pop);
-        result?;
+        run_paused(connection_id, || py.check_signals())?;
     }
 }
 

@@ -25,7 +25,8 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
-        fault = self.server.fault
+        fault = None if self.server.spared_count > 0 else self.server.fault
+        self.server.spared_count -= 1
         self.server.request_count += 1
         if fault is not None:
             # A second copy would wait for the write lock of the first.
@@ -58,6 +59,8 @@ class FaultProxy(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}{urlsplit(tenant_url).path}"
         self.fault: Fault | None = None
         self.request_count = 0
+        # This many requests pass before the fault applies.
+        self.spared_count = 0
 
 
 @contextmanager

@@ -25,7 +25,7 @@ def test_statements_and_transactions(url: str) -> None:
             async with connection.execute("SELECT value FROM t") as cursor:
                 assert [row["value"] async for row in cursor] == [1, 2, 3]
             assert await connection.get_total_changes() == 3
-            await connection.execute(INSERT, [4])
+            await asyncio.create_task(connection.execute(INSERT, [4]))
 
     asyncio.run(run())
     assert list_values(url) == [1, 2, 3]

@@ -59,6 +59,15 @@ def test_writes_after_a_failed_block_are_stored(url: str, proxy: FaultProxy, fau
     assert list_values(url) == ([1, 2] if fault.is_forwarded else [2])
 
 
+def test_script_that_fails_after_its_commit_is_not_retryable(url: str, proxy: FaultProxy) -> None:
+    connection = pagefill.connect(proxy.url)
+    connection.execute(INSERT, [1])
+    proxy.fault, proxy.spared_count = Fault(is_forwarded=False, status=503), 1
+    with pytest.raises(sqlite3.OperationalError, match="^UNAVAILABLE") as caught:
+        connection.executescript("SELECT 1")
+    assert (caught.value.is_retryable, list_values(url)) == (False, [1])
+
+
 @contextmanager
 def handle_signal(proxy: FaultProxy, handler: Callable[..., object]) -> Iterator[None]:
     """Sends SIGINT while the next request is in flight. The proxy's thread needs the GIL for that."""
@@ -109,6 +118,7 @@ def test_child_of_a_fork_leaves_the_parents_transaction_alone(url: str) -> None:
     writer.execute("PRAGMA recursive_triggers = ON")
     unused.execute("CREATE TEMP TABLE kept AS SELECT 7")
     writer.execute(INSERT, [1])
+    queued = pagefill.connect(url, autocommit=False)
     if (process_id := os.fork()) == 0:
         status = 1
         try:
@@ -117,6 +127,9 @@ def test_child_of_a_fork_leaves_the_parents_transaction_alone(url: str) -> None:
             writer.rollback()
             assert writer.execute("PRAGMA recursive_triggers").fetchone() == (1,)
             assert list_values(url) == []
+            assert queued.execute("SELECT 1").fetchone() == (1,)
+            with pytest.raises(sqlite3.OperationalError, match="^STATE_LOST"):
+                writer.execute("SELECT last_insert_rowid()")
             writer.close()
             del unused
             status = 0

@@ -4,6 +4,7 @@ import gc
 import sqlite3
 import subprocess
 import sys
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -80,3 +81,19 @@ def test_threads_run_concurrently_on_own_and_shared_connections(url: str) -> Non
     with ThreadPoolExecutor(8) as pool:
         assert list(pool.map(insert_value, range(200))) == list(range(200))
     assert sorted(list_values(url)) == list(range(200))
+
+
+def test_lastrowid_survives_transaction_statements(connection: pagefill.Connection) -> None:
+    cursor = connection.execute("INSERT INTO t VALUES (41, 1)")
+    for sql in ("COMMIT", "BEGIN", "ROLLBACK"):
+        assert cursor.execute(sql).lastrowid == 41
+
+
+def test_iterator_cannot_commit_rows_that_have_not_run(connection: pagefill.Connection) -> None:
+    def generate_rows() -> Iterator[tuple[int]]:
+        yield from connection.execute("VALUES (1), (2)")
+        connection.commit()
+
+    with pytest.raises(sqlite3.ProgrammingError, match="iterator of executemany"):
+        connection.executemany(INSERT, generate_rows())
+    assert connection.execute("SELECT value FROM t").fetchall() == [(1,), (2,)]

@@ -43,6 +43,7 @@ impl Client {
     pub fn connect(&self, config: &Config) -> Connection {
         Connection {
             stream: Stream::new(Router::new(self.servers.clone(), config.clone())),
+            last_insert_rowid: None,
         }
     }
 }
@@ -53,6 +54,8 @@ impl Client {
 /// fails until [`Self::rollback`]. Dropping the connection rolls back.
 pub struct Connection {
     stream: Stream,
+    /// From the last result, for the statements that need no request.
+    last_insert_rowid: Option<i64>,
 }
 
 impl Connection {
@@ -72,7 +75,10 @@ impl Connection {
             (Some(Control::Rollback), true) if !has_parameters => self.rollback().await,
             _ => return Ok(self.run_queries(vec![stmt], None).await?.remove(0)),
         }
-        Ok(QueryResult::default())
+        Ok(QueryResult {
+            last_insert_rowid: self.last_insert_rowid,
+            ..QueryResult::default()
+        })
     }
 
     /// Runs `statements` in one request, and stops at the first that fails. Outside a transaction
@@ -208,6 +214,7 @@ impl Connection {
         let config = self.stream.get_router().config.clone();
         Self {
             stream: (self.stream).duplicate(Router::new(client.servers.clone(), config)),
+            last_insert_rowid: self.last_insert_rowid,
         }
     }
 

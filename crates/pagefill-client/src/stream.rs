@@ -106,9 +106,11 @@ impl Stream {
     pub fn duplicate(&self, router: Router) -> Self {
         let cause = Error::new("MISUSE", "the transaction belongs to another process");
         let mut stream = Self::new(router);
-        if self.is_in_transaction() {
-            stream.transaction = Transaction::abort(None, &cause);
-        }
+        stream.transaction = match self.transaction {
+            Transaction::None | Transaction::Queued(_) => self.transaction.clone(),
+            _ => Transaction::abort(None, &cause),
+        };
+        stream.has_lost_counters = self.may_have_written || self.has_lost_counters;
         (stream.state, stream.needs_restoration) = (self.state.clone(), true);
         stream
     }

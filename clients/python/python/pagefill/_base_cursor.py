@@ -164,7 +164,14 @@ class BaseCursor(Generic[ConnectionT]):
             raise ValueError("embedded null character")
         native = self._get_native()
         is_legacy = self._connection._autocommit == LEGACY_TRANSACTION_CONTROL
-        await self._connection._complete(native.execute_script(sql, is_legacy))
+        commits_first = is_legacy and native.in_transaction
+        try:
+            await self._connection._complete(native.execute_script(sql, is_legacy))
+        except sqlite3.Error as error:
+            # Repeating the transaction is safe only if its commit has failed, which leaves it open.
+            if commits_first and not native.has_lost_transaction:
+                vars(error).update(is_retryable=False)
+            raise
 
     def _fetch_row(self, default: object) -> Any:
         """Equals `_fetch_rows(1)`, with the common case inlined because it runs for each row."""

@@ -1,13 +1,14 @@
 """The asyncio interface. Its methods are those of `aiosqlite`.
 
-Cancelling a call is the same as losing its response: an open transaction can then only roll back.
+Cancelling a call whose request is in flight loses its transaction. A call that has just finished
+stays applied, so roll back after any cancellation.
 """
 
 from __future__ import annotations
 
 import asyncio
 import sqlite3
-from collections.abc import Awaitable, Coroutine, Generator, Iterable
+from collections.abc import Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._base_connection import BaseConnection, Parameters, parse_isolation_level
@@ -22,11 +23,20 @@ __all__ = ["Connection", "Cursor", "connect"]
 ResourceT = TypeVar("ResourceT", "Connection", "Cursor")
 
 
-class Opening(Awaitable[ResourceT], Generic[ResourceT]):
+class Opening(Coroutine[Any, Any, ResourceT], Generic[ResourceT]):
     """Can be awaited, or used in `async with`, which closes the result at its end."""
 
     def __init__(self, coroutine: Coroutine[Any, Any, ResourceT]) -> None:
         self._coroutine: Coroutine[Any, Any, ResourceT] = coroutine
+
+    def send(self, value: Any) -> Any:
+        return self._coroutine.send(value)
+
+    def throw(self, *arguments: Any) -> Any:
+        return self._coroutine.throw(*arguments)
+
+    def close(self) -> None:
+        self._coroutine.close()
 
     def __await__(self) -> Generator[Any, None, ResourceT]:
         return self._coroutine.__await__()

@@ -153,6 +153,9 @@ impl Connection {
                 let is_aborted = was_in_transaction && result.get_step_error(step_count).is_some();
                 let Some(index) = (0..step_count).find(|&i| result.get_step_result(i).is_none())
                 else {
+                    let last_result = result.get_step_result(step_count - 1);
+                    self.last_insert_rowid = last_result
+                        .and_then(|result| result.last_insert_rowid.as_ref()?.parse().ok());
                     let step_results = result.step_results.drain(statement_range);
                     return Ok(step_results.flatten().collect());
                 };
