@@ -10,7 +10,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, Cluster, Resources, run_case
-from support.sql import try_sql
 
 CASES = [Case(bug=145)]
 
@@ -31,7 +30,9 @@ def check_retirement(cluster: Cluster, is_control: bool) -> str:
     cluster.run_cli("key", "reload", *admin_flags)
     statements = [SLOW_READ] * SLOW_READ_COUNT + ["INSERT INTO t VALUES (unixepoch('subsec'))"]
     with ThreadPoolExecutor() as executor:
-        pipeline = executor.submit(try_sql, cluster, "app", *statements, token=old_token)
+        stream = cluster.open_stream("app", token=old_token)
+        stream.timeout = 300
+        pipeline = executor.submit(stream.execute_sql, *statements, close=True)
         time.sleep(1.5)
         if is_control:
             cluster.run_cli("revoke", "app", *admin_flags)
@@ -45,8 +46,8 @@ def check_retirement(cluster: Cluster, is_control: bool) -> str:
         delay_seconds = rows[0][0] - finished_at
         assert delay_seconds > 0, "the INSERT preceded the command's end; raise SLOW_READ_COUNT"
         raise BugFound(f"expected no row, but the old token's INSERT ran {delay_seconds:.0f} s after the command")
-    assert pipeline.result().code == "AUTH_JWT_INVALID", pipeline.result()
-    return str(pipeline.result())
+    assert pipeline.exception().code == "AUTH_JWT_INVALID", pipeline.exception()
+    return str(pipeline.exception())
 
 
 run_case(check_retirement)
