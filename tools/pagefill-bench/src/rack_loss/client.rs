@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pagefill_testkit::{StoreClient, TenantStatus, wait_until};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::connection::ConnectionPool;
@@ -29,7 +31,7 @@ use crate::traffic::{Outcome, Sample};
 const SHORT_HISTORY_DIVISOR: u64 = 10;
 /// A tenant with more than this multiple of the mean traffic has a longer history, in proportion.
 const BUSY_TENANT_FACTOR: f64 = 4.0;
-const UNTIMED_REQUESTS_PER_SERVER: usize = 24;
+const UNTIMED_REQUESTS_PER_SERVER: usize = 20;
 const UNTIMED_ATTEMPT_COUNT: usize = 5;
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -203,51 +205,80 @@ impl LoadClient {
         self.refresh_statuses(&[]).await?;
         let mut requests = Vec::new();
         for active in &self.tenants {
-            let owner = self
-                .statuses
-                .lock()
-                .get(&active.tenant.name)
-                .and_then(|status| status.owner.clone());
+            let owner = self.find_owner(active);
             let scale = active.traffic_share * self.options.tenants as f64 / BUSY_TENANT_FACTOR;
             let mut length = (self.options.history as f64 * scale.max(1.0)) as u64;
             if !self.is_in_racks(owner.as_ref(), failing_racks) {
                 length = length.div_ceil(SHORT_HISTORY_DIVISOR);
             }
             let mut state = active.state.lock();
-            let loaded_length = if state.history_owner == owner {
-                state.history_length
-            } else {
-                0
-            };
-            requests.extend((loaded_length..length).map(|index| (active.clone(), index)));
-            (state.history_length, state.history_owner) = (length.max(loaded_length), owner);
+            if state.history_owner != owner {
+                (state.history_length, state.history_owner) = (0, owner);
+            }
+            requests.extend((state.history_length..length).map(|index| (active.clone(), index)));
         }
-        fastrand::shuffle(&mut requests);
-        let request_count = requests.len();
-        let requests = requests.into_iter().map(|(active, index)| async move {
-            retry_request(|| active.send_request(active.get_history_entry(index))).await
+        requests.sort_by_key(|request| request.1);
+        let deadline = Instant::now() + self.options.history_timeout;
+        let samples = self.send_untimed(requests, move |active, index| async move {
+            if index > 0 && Instant::now() > deadline {
+                return None;
+            }
+            active.state.lock().history_length += 1;
+            Some(retry_request(|| active.send_request(active.get_history_entry(index))).await)
         });
-        let mut samples = self.send_untimed(requests).await;
-        samples.retain(|sample| sample.outcome != Outcome::Correct);
-        let mut report = Report::default();
-        if !samples.is_empty() {
-            report.add_samples("history requests that failed", samples);
+        let (mut report, samples) = (Report::default(), samples.await);
+        let omitted_count = samples.iter().filter(|sample| sample.is_none()).count();
+        tracing::info!(
+            "sent {} requests of the histories, and omitted {omitted_count}",
+            samples.len() - omitted_count
+        );
+        report.add_count(
+            "history requests omitted after --history-timeout",
+            omitted_count,
+        );
+        for sample in samples
+            .into_iter()
+            .flatten()
+            .filter(|sample| sample.outcome != Outcome::Correct)
+        {
+            report.add_samples("history requests that failed", [sample]);
         }
-        tracing::info!("sent {request_count} requests of the histories");
         Ok(report)
     }
 
-    async fn send_untimed(
+    fn find_owner(&self, active: &ActiveTenant) -> Option<String> {
+        self.statuses.lock().get(&active.tenant.name)?.owner.clone()
+    }
+
+    /// Runs `send` for each of `requests`, in a closed loop for each owner. In a common one, all
+    /// requests would collect at the slowest owner and time out there.
+    async fn send_untimed<A, T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
-        requests: impl Iterator<Item: Future<Output = Sample> + Send + 'static>,
-    ) -> Vec<Sample> {
-        let samples = stream::iter(requests)
-            .map(tokio::spawn)
-            .buffer_unordered(self.role.get_concurrency());
-        samples
-            .map(|sample| sample.expect("the task does not panic"))
-            .collect()
-            .await
+        requests: Vec<(Arc<ActiveTenant>, A)>,
+        send: impl Fn(Arc<ActiveTenant>, A) -> F,
+    ) -> Vec<T> {
+        let mut queues = HashMap::<_, Vec<_>>::new();
+        for request in requests {
+            queues
+                .entry(self.find_owner(&request.0))
+                .or_default()
+                .push(request);
+        }
+        let permits = Semaphore::new(self.role.get_concurrency());
+        let send_request = async |(active, argument)| {
+            let _permit = permits.acquire().await;
+            tokio::spawn(send(active, argument))
+                .await
+                .expect("the task does not panic")
+        };
+        let concurrency = UNTIMED_REQUESTS_PER_SERVER.div_ceil(self.role.client_count);
+        let loops = (queues.into_values()).map(|queue| {
+            stream::iter(queue)
+                .map(&send_request)
+                .buffer_unordered(concurrency)
+                .collect::<Vec<_>>()
+        });
+        join_all(loops).await.into_iter().flatten().collect()
     }
 
     /// Waits until each tenant in `failing_racks` has a loaded standby. A tenant that has none
@@ -290,18 +321,20 @@ impl LoadClient {
 
     /// Reads every written row and every audit log, so that a lost or repeated write is a wrong answer.
     pub async fn verify_writes(&self) -> Report {
+        if let Err(error) = self.refresh_statuses(&[]).await {
+            tracing::warn!("cannot list the tenants: {error:#}");
+        }
         let mut report = Report::default();
         let rows = self.tenants.iter().flat_map(|active| {
             let ordinals = active.tenant.list_written_ordinals().into_iter();
             ordinals.map(|ordinal| (active.clone(), ordinal))
         });
-        let mut rows: Vec<_> = rows.collect();
-        fastrand::shuffle(&mut rows);
-        let reads = rows.into_iter().map(|(active, ordinal)| async move {
+        let reads = self.send_untimed(rows.collect(), |active, ordinal| async move {
             retry_request(|| active.read_row(ordinal)).await
         });
-        report.add_samples("read-back of written rows", self.send_untimed(reads).await);
-        let checks = self.tenants.iter().cloned().map(|active| async move {
+        report.add_samples("read-back of written rows", reads.await);
+        let tenants = self.tenants.iter().map(|active| (active.clone(), ()));
+        let checks = self.send_untimed(tenants.collect(), |active, ()| async move {
             let (tenant, connections) = (&active.tenant, &active.connections);
             retry_request(|| async {
                 tenant
@@ -310,7 +343,7 @@ impl LoadClient {
             })
             .await
         });
-        report.add_samples("read-back of audit logs", self.send_untimed(checks).await);
+        report.add_samples("read-back of audit logs", checks.await);
         let write_counts = self
             .tenants
             .iter()

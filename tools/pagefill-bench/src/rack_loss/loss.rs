@@ -137,6 +137,10 @@ impl LoadClient {
                 continue;
             }
             active.state.lock().loss_interval = Some(loss.interval.clone());
+            report.add_value(
+                "history of a lost tenant, requests",
+                active.state.lock().history_length as f64,
+            );
             let class = classes
                 .next()
                 .unwrap_or_else(|| Class::draw_class(&mut random, OTHER_CLASS_SHARE));

@@ -63,7 +63,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 50.0, conflicts_with = "rate")]
     cpu_percent: f64,
     /// The time from a fault until its rack returns with empty disks
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
     outage: Duration,
 }
 

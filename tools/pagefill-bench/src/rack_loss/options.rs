@@ -50,8 +50,11 @@ pub struct LoadOptions {
     #[arg(long, default_value = "120", default_value_if("preset", "full", "768"))]
     pub tenants: usize,
     /// Distinct draws that a tenant has sent before it is lost; more for the busiest tenants
-    #[arg(long, default_value = "50", default_value_if("preset", "full", "100"))]
+    #[arg(long, default_value_t = 50)]
     pub history: u64,
+    /// The histories end where they are after this time, which the report then shows
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    pub history_timeout: Duration,
     /// Give the lost tenants these first requests in turn, instead of the mix
     #[arg(long, value_delimiter = ',')]
     pub first_requests: Vec<Class>,

@@ -63,7 +63,9 @@ impl ServerGroup {
             .arg(&self.key_path)
             .arg("--data-dir")
             .arg(self.data_directory.join(&plan.node_id))
-            .args(&self.serve_arguments);
+            .args(&self.serve_arguments)
+            // Each host reaches the bucket through its own gateway.
+            .env("PAGEFILL_CLUSTER_NAME", "bench");
         let log_path = self.log_directory.join(format!("{}.log", plan.node_id));
         self.cores
             .run_pinned(|| Process::spawn(&mut command, &log_path))
