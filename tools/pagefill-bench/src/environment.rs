@@ -221,13 +221,12 @@ impl Environment {
         Self::start_with_specs(options, &specs, &options.serve_arguments).await
     }
 
-    /// Empties the bucket and creates `tenant_count` tenants from `templates`, with no server.
-    pub async fn create_deployment(
+    /// Creates `tenant_count` tenants from `templates`.
+    pub async fn create_tenants(
         &self,
         templates: &[Template],
         tenant_count: usize,
-    ) -> Result<Deployment> {
-        self.catalog.tenants.delete_prefix("").await?;
+    ) -> Result<Vec<Arc<Tenant>>> {
         let ranks = 0..tenant_count;
         let tenants: Vec<_> = ranks
             .map(|rank| Arc::new(describe_tenant(rank, templates)))
@@ -236,6 +235,17 @@ impl Environment {
             .iter()
             .map(|tenant| (tenant.name.as_str(), tenant.template.spec.to_string()));
         self.catalog.create_tenants(sources).await?;
+        Ok(tenants)
+    }
+
+    /// Empties the bucket and creates `tenant_count` tenants from `templates`, with no server.
+    pub async fn create_deployment(
+        &self,
+        templates: &[Template],
+        tenant_count: usize,
+    ) -> Result<Deployment> {
+        self.catalog.tenants.delete_prefix("").await?;
+        let tenants = self.create_tenants(templates, tenant_count).await?;
         let arguments = &self.options.serve_arguments;
         Ok(Deployment {
             cluster: Cluster::new(&self.store.location, &self.run_directory, arguments),

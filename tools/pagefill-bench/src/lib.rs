@@ -5,6 +5,7 @@
 pub mod application;
 pub mod bucket;
 pub mod campaign;
+pub mod capacity;
 pub mod catalog;
 pub mod cores;
 pub mod dataset;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, Subcommand};
+use pagefill_bench::capacity::{cpu, saturation};
 use pagefill_bench::catalog::TemplateSource;
 use pagefill_bench::environment::{Environment, Options};
 use pagefill_bench::report::Report;
@@ -35,6 +36,10 @@ struct DefaultCommand {
 enum Command {
     /// The main benchmark: loses racks of busy servers, and times each lost tenant's next request
     RackLoss(Box<rack_loss::Arguments>),
+    /// Measures server CPU for each point read and commit, beside PostgreSQL on the same cores
+    Cpu(cpu::Arguments),
+    /// Measures goodput and refusals beyond capacity, and the neighbours of a busy tenant
+    Saturation(saturation::Arguments),
     /// Times the first read of tenants that exist only in the bucket
     ColdOpen(cold_open::Arguments),
     /// Times range queries over missing pages
@@ -74,6 +79,8 @@ async fn run_command(
     let mut report = Report::default();
     match command {
         Command::RackLoss(arguments) => return rack_loss::run(options, &arguments).await,
+        Command::Cpu(arguments) => return cpu::run(options, &arguments).await,
+        Command::Saturation(arguments) => return saturation::run(options, &arguments).await,
         Command::ColdOpen(arguments) => return cold_open::run(options, &arguments).await,
         Command::Scan(arguments) => return scan::run(options, &arguments).await,
         Command::MissUnderFill(arguments) => {

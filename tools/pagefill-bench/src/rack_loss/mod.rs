@@ -15,6 +15,7 @@ mod tenant;
 mod traffic;
 
 pub use client::{ClientRole, LoadClient, create_tokens};
+pub use connection::ConnectionPool;
 pub use first_answer::{FirstAnswer, format_first_answers, summarize_first_answers};
 pub use loss::{Fault, Loss};
 pub use one_machine::{Arguments, run};

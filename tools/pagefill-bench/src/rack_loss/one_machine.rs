@@ -1,17 +1,15 @@
 //! Rack losses on one machine. Each rack, the store and the clients have cores of their own.
 
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use pagefill_testkit::allocate_address;
 use tokio::time::Instant;
 
 use super::servers::{compute_mean, measure_cpu_around_fault, measure_cpu_percentages};
 use super::{
-    ClientRole, Fault, LoadClient, LoadOptions, Loss, ServerGroup, ServerPlan, configure_options,
+    ClientRole, Fault, LoadClient, LoadOptions, Loss, ServerGroup, configure_options,
     create_tokens, list_aging_arguments,
 };
 use crate::application::Template;
@@ -136,29 +134,6 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
 }
 
 impl Machine<'_> {
-    fn describe_rack(&self, rack: usize, data_directory: &Path) -> ServerGroup {
-        let plan_server = |index| ServerPlan {
-            node_id: format!("server-{rack}-{index}"),
-            host: Ipv4Addr::LOCALHOST.to_string(),
-            rack,
-            port: allocate_address().port(),
-            peer_port: allocate_address().port(),
-        };
-        ServerGroup {
-            plans: (0..self.arguments.servers_per_rack)
-                .map(plan_server)
-                .collect(),
-            cores: self.rack_cores[rack].clone(),
-            listen_address: Ipv4Addr::LOCALHOST.into(),
-            store: self.environment.store.location.clone(),
-            key_path: self.key_path.clone(),
-            serve_arguments: self.environment.options.serve_arguments.clone(),
-            data_directory: data_directory.to_owned(),
-            log_directory: self.environment.run_directory.clone(),
-            processes: Default::default(),
-        }
-    }
-
     /// Sets `rate` by calibration if it is absent.
     async fn run_round(
         &self,
@@ -168,7 +143,16 @@ impl Machine<'_> {
     ) -> Result<Report> {
         let (arguments, environment) = (self.arguments, &self.environment);
         let racks: Vec<_> = (0..arguments.racks)
-            .map(|rack| self.describe_rack(rack, data_directory))
+            .map(|rack| {
+                ServerGroup::describe_local_rack(
+                    environment,
+                    rack,
+                    arguments.servers_per_rack,
+                    self.rack_cores[rack].clone(),
+                    &self.key_path,
+                    data_directory,
+                )
+            })
             .collect();
         try_join_all(racks.iter().map(ServerGroup::start_servers)).await?;
         let role = ClientRole {

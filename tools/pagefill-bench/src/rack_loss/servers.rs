@@ -1,13 +1,13 @@
 //! Server processes that fail together.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use pagefill_testkit::{Process, StoreLocation, build_http_client, wait_until};
+use pagefill_testkit::{Process, StoreLocation, allocate_address, build_http_client, wait_until};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep_until};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Fault;
 use super::traffic::BASELINE_DURATION;
 use crate::cores::Cores;
+use crate::environment::Environment;
 use crate::report::Report;
 use crate::scenario::footprint::{read_cpu_seconds, read_memory_mib};
 
@@ -51,6 +52,35 @@ pub struct ServerGroup {
 }
 
 impl ServerGroup {
+    /// Describes a rack of `server_count` servers on loopback. Starts nothing.
+    pub fn describe_local_rack<T>(
+        environment: &Environment<T>,
+        rack: usize,
+        server_count: usize,
+        cores: Cores,
+        key_path: &Path,
+        data_directory: &Path,
+    ) -> Self {
+        let plan_server = |index| ServerPlan {
+            node_id: format!("server-{rack}-{index}"),
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            rack,
+            port: allocate_address().port(),
+            peer_port: allocate_address().port(),
+        };
+        Self {
+            plans: (0..server_count).map(plan_server).collect(),
+            cores,
+            listen_address: Ipv4Addr::LOCALHOST.into(),
+            store: environment.store.location.clone(),
+            key_path: key_path.to_owned(),
+            serve_arguments: environment.options.serve_arguments.clone(),
+            data_directory: data_directory.to_owned(),
+            log_directory: environment.run_directory.clone(),
+            processes: Default::default(),
+        }
+    }
+
     fn spawn_server(&self, plan: &ServerPlan) -> Result<Process> {
         let address = self.listen_address;
         let mut command = self.store.build_command("serve", &plan.node_id);
@@ -125,7 +155,7 @@ impl ServerGroup {
     }
 
     /// A server that has exited is left out, and counted by [`Self::report_processes`].
-    fn sum_cpu_seconds(&self) -> f64 {
+    pub fn sum_cpu_seconds(&self) -> f64 {
         self.processes
             .lock()
             .iter()

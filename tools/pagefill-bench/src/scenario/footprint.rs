@@ -184,14 +184,25 @@ pub fn read_memory_mib(process: &Process, field: &str) -> Result<f64> {
         / 1024.0)
 }
 
-/// Returns `utime + stime`, which are fields 14 and 15 of `/proc/PID/stat`, in units of 10 ms.
-pub fn read_cpu_seconds(process: &Process) -> Result<f64> {
-    let stat = read_process_file(process, "stat")?;
+/// Returns the CPU time of a process, with that of its running and reaped children.
+pub fn read_tree_cpu_seconds(process_id: u32) -> Result<f64> {
+    let stat = std::fs::read_to_string(format!("/proc/{process_id}/stat"))?;
     let (_, fields) = stat.rsplit_once(')').context("malformed stat file")?;
+    // Fields 14 to 17 are `utime`, `stime`, `cutime` and `cstime`, in units of 10 ms.
     let ticks = fields
         .split_whitespace()
         .skip(11)
-        .take(2)
+        .take(4)
         .map(str::parse::<f64>);
-    Ok(ticks.sum::<Result<f64, _>>()? / 100.0)
+    let children =
+        std::fs::read_to_string(format!("/proc/{process_id}/task/{process_id}/children"))?;
+    let child_seconds = children
+        .split_whitespace()
+        .flat_map(str::parse)
+        .flat_map(read_tree_cpu_seconds);
+    Ok(ticks.sum::<Result<f64, _>>()? / 100.0 + child_seconds.sum::<f64>())
+}
+
+pub fn read_cpu_seconds(process: &Process) -> Result<f64> {
+    read_tree_cpu_seconds(process.id())
 }

@@ -1,0 +1,152 @@
+//! Goodput and refusals beyond capacity, and the neighbours of a tenant with many busy clients.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use pagefill_testkit::{Statement, Value};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::{
+    ClusterOptions, HranaConnection, PinnedCluster, SERVER_COUNT, count_correct, send_request,
+};
+use crate::environment::Options;
+use crate::report::Report;
+use crate::tenant::RequestKind;
+use crate::traffic::{Outcome, Sample, generate_arrivals, sleep_until_precisely};
+
+/// A statement that counts this far takes several milliseconds, so one client can offer ten times the capacity.
+const ITERATION_COUNT: i64 = 50_000;
+const CAPACITY_CLIENT_COUNT: usize = 24;
+const NOISY_CLIENT_COUNT: usize = 64;
+const NEIGHBOUR_READ_RATE: f64 = 100.0;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Arguments {
+    /// Offered loads, as multiples of the capacity
+    #[arg(long, value_delimiter = ',', default_value = "0.5,1,2,5,10")]
+    multiples: Vec<f64>,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+/// Returns the sample, and whether the server refused the request with `OVERLOADED`.
+async fn send_busy_request(connection: &HranaConnection, start: Instant) -> (Sample, bool) {
+    let sql = "WITH RECURSIVE numbers(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM numbers WHERE n < ?) \
+               SELECT sum(n) FROM numbers";
+    let limit = ITERATION_COUNT + fastrand::i64(0..100);
+    let result = connection
+        .client
+        .execute(&connection.tenant, Statement::new(sql, [limit.into()]))
+        .await;
+    let is_refused = (result.as_ref().err())
+        .is_some_and(|error| error.get_code().as_deref() == Some("OVERLOADED"));
+    let outcome = match result {
+        Ok(result) if result.rows == [[Value::Integer(limit * (limit + 1) / 2)]] => {
+            Outcome::Correct
+        }
+        Ok(result) => Outcome::Wrong(format!("the sum up to {limit} is {:?}", result.rows)),
+        Err(error) => Outcome::Error(error.to_string()),
+    };
+    (Sample::finish(start, outcome), is_refused)
+}
+
+/// Has each client send busy requests in a closed loop, to a random one of `connections` each time.
+async fn run_busy_clients(
+    connections: &[HranaConnection],
+    client_count: usize,
+    duration: Duration,
+) -> Vec<Sample> {
+    let deadline = Instant::now() + duration;
+    let mut tasks = JoinSet::new();
+    for _ in 0..client_count {
+        let connections = connections.to_vec();
+        tasks.spawn(async move {
+            let mut samples = Vec::new();
+            while Instant::now() < deadline {
+                let connection = &connections[fastrand::usize(..connections.len())];
+                samples.push(send_busy_request(connection, Instant::now()).await.0);
+            }
+            samples
+        });
+    }
+    tasks.join_all().await.concat()
+}
+
+/// Runs `send` for each arrival of a Poisson process.
+async fn run_open_loop<F: Future<Output: Send> + Send + 'static>(
+    rate: f64,
+    duration: Duration,
+    send: impl Fn(Instant) -> F,
+) -> Vec<F::Output> {
+    let (start, mut tasks) = (Instant::now(), JoinSet::new());
+    for time in generate_arrivals(start, rate).take_while(|&time| time < start + duration) {
+        sleep_until_precisely(time).await;
+        tasks.spawn(send(time));
+    }
+    tasks.join_all().await
+}
+
+pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
+    let cluster = PinnedCluster::start_cluster(options, &arguments.cluster).await?;
+    let duration = arguments.cluster.duration;
+    let mut report = measure_neighbours(&cluster, duration).await;
+
+    let connect = |rank| cluster.connect_hrana(rank, fastrand::usize(..SERVER_COUNT));
+    let connections: Vec<_> = (0..cluster.tenants.len()).map(connect).collect();
+    let start = Instant::now();
+    let samples = run_busy_clients(&connections, CAPACITY_CLIENT_COUNT, duration).await;
+    let capacity = count_correct(&samples) / start.elapsed().as_secs_f64();
+    report.add_value("capacity, requests/s", capacity);
+    report.add_samples("closed loop", samples);
+    for multiple in &arguments.multiples {
+        let (name, start) = (format!("{multiple:>4}x capacity"), Instant::now());
+        let results = run_open_loop(multiple * capacity, duration, |time| {
+            let connection = connections[fastrand::usize(..connections.len())].clone();
+            async move { send_busy_request(&connection, time).await }
+        });
+        let mut accepted = Vec::new();
+        for (mut sample, is_refused) in results.await {
+            if is_refused {
+                // The row shows the time to a refusal, which an error would make infinite.
+                sample.outcome = Outcome::Correct;
+                report.add_samples(&format!("{name}, refused"), [sample]);
+            } else {
+                accepted.push(sample);
+            }
+        }
+        let goodput = count_correct(&accepted) / start.elapsed().as_secs_f64();
+        report.add_value(
+            &format!("{name}: goodput, % of capacity"),
+            100.0 * goodput / capacity,
+        );
+        report.add_samples(&format!("{name}, not refused"), accepted);
+    }
+    Ok(report)
+}
+
+/// Times point reads of the tenants that share the first one's owner, without and with its busy clients.
+async fn measure_neighbours(cluster: &PinnedCluster, duration: Duration) -> Report {
+    let is_neighbour = |&rank: &usize| cluster.owner_indexes[rank] == cluster.owner_indexes[0];
+    let ranks: Vec<_> = (1..cluster.tenants.len()).filter(is_neighbour).collect();
+    let run_reads = || {
+        run_open_loop(NEIGHBOUR_READ_RATE, duration, |time| {
+            let rank = ranks[fastrand::usize(..ranks.len())];
+            let (tenant, mut connection) = (
+                cluster.tenants[rank].clone(),
+                cluster.connect_hrana(rank, 0),
+            );
+            async move { send_request(&tenant, &mut connection, RequestKind::RowidRead, time).await }
+        })
+    };
+    let mut report = Report::default();
+    report.add_samples("neighbours, idle", run_reads().await);
+    let connections = [cluster.connect_hrana(0, 0)];
+    let (reads, busy_samples) = tokio::join!(
+        run_reads(),
+        run_busy_clients(&connections, NOISY_CLIENT_COUNT, duration)
+    );
+    report.add_samples("neighbours, beside 64 busy clients", reads);
+    report.add_samples("the 64 busy clients", busy_samples);
+    report
+}
