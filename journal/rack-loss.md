@@ -1,6 +1,6 @@
 # Losing a rack on real machines
 
-The problem: do the mechanisms that work on one machine hold with 600 servers, 42,000 tenants and over 2,000 of them lost at once? [docs/fleet.md](../docs/fleet.md) has the method and the current figures. This file has what went wrong on the way, over three campaigns; [the third](#the-third-campaign) measures the replica groups. No run returned a wrong answer. Before the scheduler changes, the large fleet refused one write with 503 and had two false failovers in its first run.
+The problem: do the mechanisms that work on one machine hold with 600 servers, 42,000 tenants and over 2,000 of them lost at once? [hot-key-figures.md](hot-key-figures.md) has the method and the current figures. This file has what went wrong on the way, over three campaigns; [the third](#the-third-campaign) measures the replica groups. No run returned a wrong answer. Before the scheduler changes, the large fleet refused one write with 503 and had two false failovers in its first run.
 
 ## The promise under power loss and partitions
 
@@ -248,7 +248,7 @@ No rehearsal reached a measured loss at full scale. The nearest had 192 servers,
 
 ### The final figures
 
-[docs/fleet.md](../docs/fleet.md) and [docs/performance.md](../docs/performance.md) are of `e674704`, and their "previous release" is `5647c01`. All runs were made at the same time, on 205 machines that share physical hosts. The same baseline was slower there than in the table above (109 / 625 for the mix, against 99 / 367), so compare figures only within a series.
+[hot-key-figures.md](hot-key-figures.md) and [docs/performance.md](../docs/performance.md) are of `e674704`, and their "previous release" is `5647c01`. All runs were made at the same time, on 205 machines that share physical hosts. The same baseline was slower there than in the table above (109 / 625 for the mix, against 99 / 367), so compare figures only within a series.
 
 | Request | Target p99 | `5647c01`, 24 servers | `e674704`, 24 servers | 600 servers, 200 MB, first loss | 600 servers, 20 MB, six losses |
 |---|---|---|---|---|---|
@@ -285,7 +285,7 @@ Mistakes in the method:
 
 ## The fourth campaign
 
-It followed the work on [standbys](standby-reload.md), [overload](store-overload.md) and the [busy tenant](busy-tenant.md), and had 16 machines for 12 minutes: three runs back to back, none repeated. [docs/fleet.md](../docs/fleet.md#a-rack-among-12-small-servers) has the figures, where the recent build is `85beed4` and the earlier one `e674704`.
+It followed the work on [standbys](standby-reload.md), [overload](store-overload.md) and the [busy tenant](busy-tenant.md), and had 16 machines for 12 minutes: three runs back to back, none repeated. [hot-key-figures.md](hot-key-figures.md#a-rack-among-12-small-servers) has the figures, where the recent build is `85beed4` and the earlier one `e674704`.
 
 | Ordinary mix, median / p99 | Loss 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use pagefill_testkit::{Statement, Value};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -17,7 +18,7 @@ use crate::traffic::{Outcome, Sample, generate_arrivals, sleep_until_precisely};
 
 /// A statement that counts this far takes several milliseconds, so one client can offer ten times the capacity.
 const ITERATION_COUNT: i64 = 50_000;
-const CAPACITY_CLIENT_COUNT: usize = 24;
+const CAPACITY_CLIENTS_PER_SERVER: usize = 8;
 const NOISY_CLIENT_COUNT: usize = 64;
 const NEIGHBOUR_READ_RATE: f64 = 100.0;
 
@@ -95,7 +96,16 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     let connect = |rank| cluster.connect_hrana(rank, fastrand::usize(..SERVER_COUNT));
     let connections: Vec<_> = (0..cluster.tenants.len()).map(connect).collect();
     let start = Instant::now();
-    let samples = run_busy_clients(&connections, CAPACITY_CLIENT_COUNT, duration).await;
+    // Each owner has its own clients, as common ones would collect at the slowest and leave the others idle.
+    let loops = (0..SERVER_COUNT).map(async |index| {
+        let owned = connections
+            .iter()
+            .zip(&cluster.owner_indexes)
+            .filter(|entry| *entry.1 == index);
+        let owned: Vec<_> = owned.map(|entry| entry.0.clone()).collect();
+        run_busy_clients(&owned, CAPACITY_CLIENTS_PER_SERVER, duration).await
+    });
+    let samples = join_all(loops).await.concat();
     let capacity = count_correct(&samples) / start.elapsed().as_secs_f64();
     report.add_value("capacity, requests/s", capacity);
     report.add_samples("closed loop", samples);

@@ -23,7 +23,7 @@ const FULL_APPLICATIONS: &str = "\
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Preset {
-    /// 8 cores, 7 GB of disk and under two minutes
+    /// 8 cores, 7 GB of disk and about two minutes
     Small,
     /// 32 cores, 130 GB of disk, and tenants of up to 30 GB
     Full,
