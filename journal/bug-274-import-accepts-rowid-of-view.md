@@ -5,8 +5,8 @@
 - **Fix:** SQLite is built with `SQLITE_ALLOW_ROWID_IN_VIEW`, and the binary turns that mode off at start. The import compiles a read of
   each view and the writes that fire each trigger in both modes, and refuses the schema if the bytecode differs, or if only the old mode
   compiles it. SQLite fixes the mode when it initializes, so a child process runs the old one. Only objects whose text has a rowid name are compared.
-- **Case:** `tests/cases/migration/import_rebinds_rowid_of_view.py`, with Debian's 3.40.1 and conda-forge's 3.46.1 and 3.50.4. Of 37 schemas, 25 are
-  refused, and the others keep their meaning. With `0fdca77`, several delete every row.
+- **Case:** `tests/cases/migration/import_rebinds_rowid_of_view.py`, with Debian's 3.40.1 and conda-forge's 3.46.1 and 3.50.4. Each schema is
+  refused or keeps its meaning. With `0fdca77`, several delete every row.
 - **Tests:** `import::schema_that_uses_the_rowid_of_a_view_is_refused` and `import::views_of_a_tenant_have_no_rowid`.
 - **Cost:** a schema written for a newer SQLite is refused if it is ambiguous in this way, since a file does not say which build uses it. A table's
   triggers are also refused if one has a rowid name and they do not compile, as they cannot be compared then.
@@ -36,8 +36,10 @@ The import now also compiles the schema once for each rowid name, with a suffix 
 the same bytecode. It then accepted 5 of 213, all with a parenthesized join. The cost is that an unqualified `"rowid"`, or one that hides an alias
 or an outer column, can be refused without a join too.
 
-Open, as `--undetected` of the case: a rowid name over a parenthesized join, which in 3.40.1 means an outer rowid, and now that of a joined table; and a statement that also uses the same name for
-a real rowid, since the renamed statement then does not compile. Leaving qualified names as they are would turn a declared `NEW.oid` into a rowid.
+That left a rowid name over a parenthesized join, and a statement that also uses the name for a real rowid, since its renamed form does not compile. So a
+renamed statement that fails is now refused too if its text has the name inside a query with a join: unqualified, or in any form if the join is in parentheses.
+This rule on tokens only has to err toward refusal, as the name is rare there. It accepts a rowid in an `INSERT`'s column list, after `AS`, and outside the query.
+It newly refuses `SELECT rowid FROM t JOIN v`. Of 940 random schemas that differ, the import accepted 4: views that fail with an error in the tenant.
 
 **The build option** is in `.cargo/config.toml`, which `cargo build`, `cargo test`, `cargo install --path` and the Dockerfile read.
 `cargo install --git` does not, and the environment overrides it, so the binary checks its options at start. A test that links SQLite without

@@ -6,7 +6,6 @@ Expected: a refusal, or the source's rows. No schema of `USUAL_SCHEMAS` is refus
 """
 
 import sqlite3
-import sys
 
 from harness import BugFound, Case, Cluster, run_case
 from support.migration import load_requested_sqlite
@@ -16,7 +15,6 @@ CASES = [
     Case(bug=274),
     Case(bug=274, flags="--sqlite=3.46.1"),
     Case(bug=274, flags="--sqlite=3.50.4"),
-    Case(bug=274, flags="--undetected", expected_failure=r"AS joined.*expected .*NEW\.oid.*expected "),
 ]
 
 TABLES = """
@@ -51,6 +49,9 @@ USUAL_SCHEMAS = [
     build_view('SELECT items."rowid" FROM items WHERE [oid] > 1'),
     build_view("SELECT oid FROM orders JOIN prices WHERE oid = 2 AND 'oid' != 'OID'"),
     build_trigger("DELETE FROM items WHERE EXISTS (SELECT 1 FROM orders, prices WHERE items.price = 10 * oid)"),
+    build_trigger("INSERT INTO search5 (rowid, price) SELECT items.rowid, price FROM items JOIN prices USING (price)"),
+    build_trigger("DELETE FROM items WHERE rowid IN (SELECT items.rowid FROM items, orders WHERE price = 10)"),
+    build_view("SELECT items.rowid AS rowid FROM items JOIN prices USING (price)"),
 ]
 OTHER_SCHEMAS = [
     build_trigger(DELETE.format("prices")),
@@ -86,8 +87,7 @@ OTHER_SCHEMAS = [
     build_trigger(
         "DELETE FROM items WHERE rowid IN (SELECT (SELECT max(oid) FROM prices JOIN items USING (price)) FROM orders)"
     ),
-]
-UNDETECTED_SCHEMAS = [
+    build_view("SELECT (SELECT joined.rowid FROM (orders JOIN prices) AS joined) FROM items"),
     build_view("SELECT (SELECT rowid FROM (orders JOIN prices) AS joined) FROM items"),
     build_trigger(
         "INSERT INTO items SELECT price AS oid FROM items JOIN prices USING (price) WHERE oid = 10 * NEW.oid"
@@ -99,8 +99,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--first-byte-ms", "1-2", "--no-fsync")
     cluster.start_servers(1, "--worker-threads", "2", "--wal-size", "8MiB")
     differences, refusal_count = [], 0
-    other_schemas = UNDETECTED_SCHEMAS if "--undetected" in sys.argv else OTHER_SCHEMAS
-    schemas = USUAL_SCHEMAS + ([] if is_control else other_schemas)
+    schemas = USUAL_SCHEMAS + ([] if is_control else OTHER_SCHEMAS)
     for index, (definition, write) in enumerate(schemas):
         tenant, path = f"t{index}", cluster.directory / f"t{index}.db"
         source = sqlite3.connect(path, isolation_level=None)

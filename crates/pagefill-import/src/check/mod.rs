@@ -5,6 +5,7 @@ mod column_defaults;
 mod computed_indexes;
 mod extensions;
 mod full_text;
+mod join_scopes;
 mod pages;
 mod row_sizes;
 mod view_rowids;

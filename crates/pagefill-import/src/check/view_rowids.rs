@@ -6,17 +6,17 @@
 //!
 //! In a join, those versions see no rowid at all, and take the name as an alias, an outer column or a
 //! string. Neither mode does. So each statement is also compiled with the name replaced by one that no
-//! rowid has. If that succeeds, the bytecode must be the same.
+//! rowid has. If that succeeds, the bytecode must be the same. Otherwise the name must not be in a join.
 
 use std::io::{self, Write};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use pagefill_hrana::lexer::{is_any_keyword, locate_tokens, unquote_name};
+use pagefill_hrana::lexer::{is_any_keyword, locate_tokens, split_tokens, unquote_name};
 use rusqlite::{Connection, types::ValueRef};
 use serde::{Deserialize, Serialize};
 
-use super::extensions::list_writes;
+use super::{extensions::list_writes, join_scopes::has_name_in_join};
 use crate::sql::{query_texts, quote_identifier};
 
 /// With this argument, the running binary must enable view rowids and call `explain_standard_input`.
@@ -127,8 +127,23 @@ pub fn explain_standard_input() -> Result<()> {
     Ok(io::stdout().write_all(&programs)?)
 }
 
-/// Returns each statement to compare, after the name of the object that it runs.
-fn list_statements(connection: &Connection) -> Result<Vec<(String, String)>> {
+/// A view, or the triggers of one table.
+#[derive(Clone)]
+struct SchemaObject {
+    description: String,
+    definitions: Vec<String>,
+}
+
+/// Returns each statement to compare, after the object that it runs.
+fn list_statements(connection: &Connection) -> Result<Vec<(SchemaObject, String)>> {
+    let read_object = |description, object_type, table: &str| {
+        let sql = "SELECT sql FROM sqlite_schema WHERE type = ? AND tbl_name = ?";
+        let definitions = query_texts(connection, sql, [object_type, table])?;
+        anyhow::Ok(SchemaObject {
+            description,
+            definitions,
+        })
+    };
     let list_tables = |object_type: &str| {
         let sql = format!(
             "SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = ? AND {ROWID_CONDITION}"
@@ -138,7 +153,7 @@ fn list_statements(connection: &Connection) -> Result<Vec<(String, String)>> {
     let mut statements = Vec::new();
     for view in list_tables("view")? {
         let sql = format!("SELECT * FROM {}", quote_identifier(&view));
-        statements.push((format!("view {view}"), sql));
+        statements.push((read_object(format!("view {view}"), "view", &view)?, sql));
     }
     for table in list_tables("trigger")? {
         // This fires `UPDATE OF rowid`.
@@ -148,10 +163,14 @@ fn list_statements(connection: &Connection) -> Result<Vec<(String, String)>> {
                 AND column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1))
             HAVING count(*) > 0";
         let rowid_update = query_texts(connection, sql, [&table])?;
-        let writes = list_writes(connection, &table)
-            .into_iter()
-            .chain(rowid_update);
-        statements.extend(writes.map(|sql| (format!("a trigger of {table}"), sql)));
+        let mut object = read_object(format!("a trigger of {table}"), "trigger", &table)?;
+        let writes = list_writes(connection, &table).into_iter();
+        statements.extend(writes.map(|sql| (object.clone(), sql)));
+        // Those writes fire all other triggers.
+        let has_column_list =
+            |sql: &String| split_tokens(sql).any(|token| is_any_keyword(token, &["OF"]));
+        object.definitions.retain(has_column_list);
+        statements.extend(rowid_update.into_iter().map(|sql| (object.clone(), sql)));
     }
     Ok(statements)
 }
@@ -190,15 +209,27 @@ pub fn check_view_rowids(connection: &Connection) -> Result<()> {
     for (index, program) in programs.iter().enumerate() {
         let problem =
             describe_problem(&request.statements[index], program, &legacy_programs[index]);
-        problems.extend(problem.map(|problem| format!("\n  {}: {problem}", objects[index])));
+        let description = &objects[index].description;
+        problems.extend(problem.map(|problem| format!("\n  {description}: {problem}")));
     }
     for name in ROWID_NAMES {
         let renamed_programs = request.explain_without_rowid(name)?.unwrap_or_default();
         for (index, renamed_program) in renamed_programs.iter().enumerate() {
-            if renamed_program.is_ok() && *renamed_program != programs[index] {
+            let (object, program) = (&objects[index], &programs[index]);
+            let is_ambiguous = match renamed_program {
+                Ok(_) => renamed_program != program,
+                Err(_) => {
+                    program.is_ok()
+                        && object
+                            .definitions
+                            .iter()
+                            .any(|sql| has_name_in_join(sql, name))
+                }
+            };
+            if is_ambiguous {
                 problems.push(format!(
                     "\n  {}: `{name}` can mean a table's rowid, or an alias, an outer column or a string",
-                    objects[index]
+                    object.description
                 ));
             }
         }
@@ -207,7 +238,7 @@ pub fn check_view_rowids(connection: &Connection) -> Result<()> {
     ensure!(
         problems.is_empty(),
         "the schema may use the rowid of a view or subquery, which the servers' SQLite {} lacks; \
-         qualify a `rowid` or `oid` with its table, or drop or redefine what uses it:{}",
+         qualify a `rowid` or `oid` with its table, remove the parentheses around a join, or drop or redefine what uses it:{}",
         rusqlite::version(),
         problems.concat()
     );

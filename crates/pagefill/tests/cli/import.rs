@@ -488,6 +488,7 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
                  DELETE FROM t WHERE rowid = \"Old\" /* comment */ . [_ROWID_]; END",
             Some("a trigger of v"),
         ),
+        ("CREATE VIEW w AS SELECT rowid FROM t JOIN v USING (a)", Some("view w")),
         ("CREATE VIEW w AS SELECT a AS oid FROM v WHERE oid = 1", Some("view w")),
         ("CREATE VIEW w AS SELECT a FROM v UNION SELECT a AS oid FROM t ORDER BY oid", None),
         (
@@ -502,7 +503,6 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
                  INSERT INTO f (rowid, a) SELECT new.rowid, a FROM v; END;
              CREATE VIEW w AS SELECT rowid AS ROWID, a FROM t;
              CREATE VIEW joined AS SELECT t.rowid FROM t JOIN v USING (a);
-             CREATE VIEW unqualified AS SELECT rowid FROM t JOIN v USING (a);
              CREATE VIEW sorted AS SELECT a AS oid FROM v ORDER BY oid;
              CREATE VIEW found AS SELECT a FROM v WHERE a IN (SELECT rowid FROM f('term'));
              CREATE TRIGGER s INSTEAD OF UPDATE ON w BEGIN
