@@ -31,7 +31,7 @@ The history is also all that a standby can learn from, so its length bounds the 
 ## What failed
 **The first full run never finished its setup.** It loaded the histories with 384 requests in flight for the whole cluster, and had not finished after seven minutes. A smaller run showed why: the closed loop collected at the slowest owner, requests passed the 5 s timeout, and 959 attempts were repeated for 2,010 requests. With a loop for each owner, and half the history, it takes 32 to 41 s. [rack-loss.md](rack-loss.md#what-stalled-the-rehearsals) had already recorded this mistake. That diagnosis showed the held-out schema's setup times; no product code changed for them.
 
-**`saturation` made the same mistake.** Its common closed loop found a capacity of 175 requests a second, and the servers then answered 251. The recorded run is therefore given in absolute rates. The capacity is now measured with a loop for each owner.
+**`saturation` understates the capacity.** Its closed loop found 175 requests a second, and the servers then answered 251 under overload, so the manual gives absolute rates. I blamed the same mistake and gave each owner its own loop. That was not the cause, or not the only one: on a busy machine, goodput at twice the capacity was still 141% of it. Reads that are also sent to a slow owner's standby may waste CPU at moderate load; that is not tested. Compare goodput with the largest of a run's figures, not with 100%.
 
 **The small preset needs its cores.** On a machine with a load average near 200, two thirds of its first requests timed out.
 
