@@ -47,7 +47,7 @@ The suites run one at a time, because they depend on timeouts. If CI must become
 | The same with `nice -15`, load up to 200 | One | 6 of 527 |
 | Three runs, load up to 190 | One for each case | 0 of 534, 0 of 537, 0 of 534 |
 
-**A wrong guess.** I ran the cases with `nice -15` to imitate an idle machine, and more of them failed. With `sched_autogroup_enabled`, Linux divides the CPU between sessions first, and `nice` counts only within one. All cases together had the share of one compiler, and a case with hundreds of threads could starve the others. The runner now starts a session for each case. The last row also has the changes below, so it does not isolate that gain.
+**A wrong guess.** I ran the cases with `nice -15` to imitate an idle machine, and more of them failed. With `sched_autogroup_enabled`, Linux divides the CPU between sessions first, and `nice` counts only within one. All cases together had the share of one compiler, and a case with hundreds of threads could starve the others. The runner now starts a session for each case. The last row also has most of the changes below, so it does not isolate that gain.
 
 | Case | Cause | Change |
 |---|---|---|
@@ -55,6 +55,7 @@ The suites run one at a time, because they depend on timeouts. If CI must become
 | `websocket_concurrent_transactions_deadlock` | The first COMMIT is behind 160 MB of requests, which took more than the idle timeout of 5 s | `--transaction-idle-timeout 20s`. `2c31e40`, which has the bug, still fails it with 0 commits |
 | `clients/statement_timeout_reported_after_commit` | By reading: one slow calibration sample shortens the statement below its timeout | The minimum of three samples |
 | `write_commits_after_key_retirement` | By reading: on a fast CPU its reads could end before the key's retirement | 30 reads in place of 10, and a client timeout of 300 s |
+| `corrupt_listings_hide_conflicting_server --old` | The only failure of a fourth run, and the runner's fault: it merged standard error into the output, and a thread's traceback followed the result line | The runner reads the result from standard output alone |
 | Six expected failures | Their triggers are races. Three passed in some run, and the others I judged by reading | `intermittent`, with the reason. Each must still pass or fail with its symptom |
 
 ## Smallest known margins

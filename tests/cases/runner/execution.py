@@ -100,15 +100,16 @@ def execute_case(declared: DeclaredCase, temporary_directory: Path, log_director
     python = os.environ.get("CLIENT_PYTHON", sys.executable)
     # `timeout` forwards the signal at the runner's death to the case's process group.
     command = ["setpriv", "--pdeathsig=TERM", "timeout", "--verbose", "--kill-after=30", str(timeout)]
-    output_path = case_directory / "case-output.log"
+    # A case's threads can print tracebacks at its exit, which must not follow its result line.
+    output_path, error_path = case_directory / "case-stdout.log", case_directory / "case-stderr.log"
     started_at, peak_bytes = time.monotonic(), 0
-    with open(output_path, "wb") as output_file:
+    with open(output_path, "wb") as output_file, open(error_path, "wb") as error_file:
         process = subprocess.Popen(
             [*command, python, declared.script_path, *declared.case.flags.split()],
             env=os.environ | variables,
             stdin=subprocess.DEVNULL,
             stdout=output_file,
-            stderr=subprocess.STDOUT,
+            stderr=error_file,
             # Linux divides the CPU between sessions first, so a case with many threads cannot starve the others.
             start_new_session=True,
         )
@@ -118,7 +119,10 @@ def execute_case(declared: DeclaredCase, temporary_directory: Path, log_director
     os.killpg(process.pid, signal.SIGKILL)
     _, wait_status, usage = os.wait4(process.pid, 0)
     process.returncode = os.waitstatus_to_exitcode(wait_status)
-    seconds, output = time.monotonic() - started_at, output_path.read_text(errors="replace")
+    seconds = time.monotonic() - started_at
+    output = "".join(
+        f"{text}\n" for path in (error_path, output_path) if (text := path.read_text(errors="replace").strip())
+    )
     outcome = classify_outcome(declared.case, process.returncode, output)
     if outcome.is_failure:
         save_logs(case_directory, log_directory / re.sub(r"\W+", "-", declared.name))

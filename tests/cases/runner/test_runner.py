@@ -64,6 +64,18 @@ class RunnerTest(unittest.TestCase):
         process_id = (self.directory / "logs/sql-example-py-large/s1.log").read_text()
         wait_until(lambda: not is_process_running(process_id), "the exit of the case's child")
 
+    def test_late_standard_error_does_not_hide_result_line(self) -> None:
+        self.write_script(
+            "import sys\n"
+            "from harness import Case\n"
+            "CASES = [Case(expected_failure='got 3$')]\n"
+            "print('BUG: got 3', flush=True)\n"
+            "sys.exit('Traceback of another thread')\n"
+        )
+        (declared,) = read_cases(self.directory)
+        result = execute_case(declared, self.directory, self.directory / "logs")
+        self.assertEqual(result.outcome, Outcome.EXPECTED_FAILURE)
+
     def test_running_cases_fit_budget_and_oversized_case_runs_alone(self) -> None:
         resources = [Resources(1, 1, 1), Resources(9, 1, 3), Resources(5, 8, 1), Resources(2, 1, 3), Resources(3, 2, 1)]
         cases = [DeclaredCase(Path("sql/example.py"), Case(), each) for each in resources]
