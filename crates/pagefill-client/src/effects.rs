@@ -30,6 +30,10 @@ pub(crate) struct Effects {
     pub creates_temporary_object: bool,
     /// Whether a statement calls `last_insert_rowid()`, `changes()` or `total_changes()`.
     pub calls_counter: bool,
+    /// Whether a `PRAGMA auto_vacuum` has no later `VACUUM`, if there is either statement.
+    pub leaves_auto_vacuum_pending: Option<bool>,
+    /// Whether a `VACUUM` would apply the `PRAGMA auto_vacuum` of an earlier request.
+    pub uses_earlier_auto_vacuum: bool,
     /// The lowercase names of the pragmas that the statements set on the connection.
     pub setting_names: Vec<String>,
 }
@@ -51,6 +55,7 @@ impl Effects {
             let kind = classify_statement(statement);
             effects.has_transaction_control |= kind.is_transaction_control();
             effects.calls_counter |= calls_counter(statement);
+            effects.track_auto_vacuum(kind);
             match kind {
                 _ if kind.is_begin() || kind == StatementKind::Savepoint => {
                     effects.facts.may_lack_begin |= may_be_autocommit && !kind.is_begin();
@@ -76,6 +81,20 @@ impl Effects {
             }
         }
         effects
+    }
+
+    fn track_auto_vacuum(&mut self, kind: StatementKind) {
+        match kind {
+            StatementKind::Pragma {
+                name: "auto_vacuum",
+                kind: PragmaKind::Write,
+            } => self.leaves_auto_vacuum_pending = Some(true),
+            StatementKind::Vacuum => {
+                self.uses_earlier_auto_vacuum |= self.leaves_auto_vacuum_pending.is_none();
+                self.leaves_auto_vacuum_pending = Some(false);
+            }
+            _ => {}
+        }
     }
 }
 

@@ -85,6 +85,9 @@ pub(crate) struct Stream {
     may_have_written: bool,
     /// Whether a stream that had written has expired on a server that cannot pass its counters on.
     has_lost_counters: bool,
+    /// A `PRAGMA auto_vacuum` that may wait for a `VACUUM`. It cannot be read back, and so not restored.
+    has_pending_auto_vacuum: bool,
+    has_lost_auto_vacuum: bool,
 }
 
 impl Stream {
@@ -99,6 +102,8 @@ impl Stream {
             background_rollback: None,
             may_have_written: false,
             has_lost_counters: false,
+            has_pending_auto_vacuum: false,
+            has_lost_auto_vacuum: false,
         }
     }
 
@@ -111,6 +116,7 @@ impl Stream {
             _ => Transaction::abort(None, &cause),
         };
         stream.has_lost_counters = self.may_have_written || self.has_lost_counters;
+        stream.has_lost_auto_vacuum = self.has_pending_auto_vacuum;
         (stream.state, stream.needs_restoration) = (self.state.clone(), true);
         stream
     }
@@ -167,7 +173,7 @@ impl Stream {
         if let Some(error) = self.get_abort_error() {
             return Err(error.clone());
         }
-        self.check_counters(effects)?;
+        self.check_lost_state(effects)?;
         let mut next_state = self.state.predict(effects);
         let (request, has_probe) = match payload {
             Payload::Pipeline(mut requests) => {
@@ -219,6 +225,9 @@ impl Stream {
             next_state.apply_probe(&result);
         }
         self.may_have_written |= effects.may_write;
+        if let Some(is_pending) = effects.leaves_auto_vacuum_pending {
+            (self.has_pending_auto_vacuum, self.has_lost_auto_vacuum) = (is_pending, false);
+        }
         (self.state, self.needs_restoration, self.abandoned_baton) = (next_state, false, None);
         self.transaction = match reply.baton {
             Some(baton) if !reply.is_autocommit => Transaction::Open {
@@ -266,7 +275,7 @@ impl Stream {
         loop {
             let attempt = async {
                 self.restore_state(deadline).await?;
-                self.check_counters(effects).map_err(Failure::not_run)?;
+                self.check_lost_state(effects).map_err(Failure::not_run)?;
                 let (baton, is_repeatable) = (self.baton.as_deref(), !effects.may_commit);
                 (self
                     .router
@@ -279,6 +288,7 @@ impl Stream {
             };
             self.baton = failure.restart_baton.take();
             self.has_lost_counters |= self.baton.is_none() && self.may_have_written;
+            self.has_lost_auto_vacuum |= self.has_pending_auto_vacuum;
             (self.needs_restoration, restart_count) = (true, restart_count + 1);
             if restart_count > MAX_RESTART_COUNT {
                 return Err(failure);
@@ -286,10 +296,14 @@ impl Stream {
         }
     }
 
-    fn check_counters(&self, effects: &Effects) -> Result<()> {
+    fn check_lost_state(&self, effects: &Effects) -> Result<()> {
         if self.has_lost_counters && effects.calls_counter {
             let message = "the server has lost the connection's last_insert_rowid(), changes() and \
                            total_changes(); open a new connection";
+            return Err(Error::new("STATE_LOST", message));
+        }
+        if self.has_lost_auto_vacuum && effects.uses_earlier_auto_vacuum {
+            let message = "the server has lost the connection's PRAGMA auto_vacuum; set it again";
             return Err(Error::new("STATE_LOST", message));
         }
         Ok(())

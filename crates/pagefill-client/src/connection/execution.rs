@@ -150,12 +150,10 @@ impl Connection {
         let result = results.swap_remove(usize::from(options.stored_sql.is_some()));
         let (failed_step, error, is_aborted) = match result {
             Ok(mut result) => {
+                self.record_last_insert_rowid(&result);
                 let is_aborted = was_in_transaction && result.get_step_error(step_count).is_some();
                 let Some(index) = (0..step_count).find(|&i| result.get_step_result(i).is_none())
                 else {
-                    let last_result = result.get_step_result(step_count - 1);
-                    self.last_insert_rowid = last_result
-                        .and_then(|result| result.last_insert_rowid.as_ref()?.parse().ok());
                     let step_results = result.step_results.drain(statement_range);
                     return Ok(step_results.flatten().collect());
                 };
@@ -187,9 +185,18 @@ impl Connection {
         effects: &Effects,
     ) -> Result<RequestResult> {
         let expects_transaction = self.is_in_transaction() && !effects.may_end_transaction;
-        let payload = Payload::Pipeline(vec![request]);
-        let result = self.stream.send_payload(payload, effects).await?.remove(0);
-        result.map_err(|error| {
+        let mut requests = vec![request];
+        if effects.may_write {
+            // A script's result has no rowid.
+            let batch = chain_statements([Stmt::new("SELECT 1", Vec::new())]);
+            requests.push(StreamRequest::Batch { batch });
+        }
+        let payload = Payload::Pipeline(requests);
+        let mut results = self.stream.send_payload(payload, effects).await?;
+        if let Some(Ok(result)) = results.get(1) {
+            self.record_last_insert_rowid(result);
+        }
+        results.remove(0).map_err(|error| {
             let error = Error::from(error);
             self.record_error(&error, expects_transaction, false);
             match effects.may_commit {
@@ -197,6 +204,13 @@ impl Connection {
                 false => error,
             }
         })
+    }
+
+    fn record_last_insert_rowid(&mut self, result: &RequestResult) {
+        if let Some(last_result) = result.step_results.iter().flatten().next_back() {
+            self.last_insert_rowid =
+                (last_result.last_insert_rowid.as_ref()).and_then(|rowid| rowid.parse().ok());
+        }
     }
 
     /// Aborts the transaction if a statement's `error` has ended it, unless the SQL has asked for

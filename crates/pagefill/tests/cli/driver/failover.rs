@@ -115,6 +115,41 @@ async fn lost_temporary_objects_are_an_error_unless_they_were_dropped() {
 }
 
 #[tokio::test]
+async fn vacuum_fails_if_its_auto_vacuum_setting_was_lost() {
+    let mut service = Service::start(1, &[]).await;
+    let mut connection = service.connect();
+    run_script(&mut connection, "PRAGMA auto_vacuum = FULL").await;
+    service.restart_server().await;
+    let error = connection.execute("VACUUM", ()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::StateLost);
+    run_script(&mut connection, "PRAGMA auto_vacuum = FULL").await;
+    run_script(&mut connection, "VACUUM").await;
+    assert_eq!(
+        query_value::<i64>(&mut connection, "PRAGMA auto_vacuum").await,
+        1
+    );
+    service.restart_server().await;
+    run_script(&mut connection, "VACUUM").await;
+}
+
+#[tokio::test]
+async fn result_of_begin_has_the_rowid_of_a_script_or_a_failed_batch() {
+    let service = Service::start(1, &[]).await;
+    let mut connection = service.connect();
+    let read_rowid = async |connection: &mut Connection| {
+        let result = connection.execute("BEGIN", ()).await.unwrap();
+        connection.rollback().await;
+        result.last_insert_rowid
+    };
+    run_script(&mut connection, "INSERT INTO t VALUES (7, 1)").await;
+    assert_eq!(read_rowid(&mut connection).await, Some(7));
+    let rows = [[8, 2], [8, 3]];
+    let result = connection.execute_many("INSERT INTO t VALUES (?, ?)", rows);
+    result.await.unwrap_err();
+    assert_eq!(read_rowid(&mut connection).await, Some(8));
+}
+
+#[tokio::test]
 async fn counters_that_a_server_cannot_restore_are_an_error() {
     let mut service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
