@@ -17,7 +17,7 @@ Thirteen losses and wrong answers were inside third-party drivers, where no serv
 
 ## Measurements
 
-`crates/pagefill-client/examples/measure.rs` and `clients/python/tests/measure.py`: release builds, one local server, a store without latency, rows of three columns, medians of five. The machine's load was 60 to 130 on 32 cores, so only ratios mean much. The server predates `78cecb3`.
+`crates/pagefill-client/examples/driver_speed.rs` and `clients/python/tests/measure.py`: release builds, one local server, a store without latency, rows of three columns, medians of five. The machine's load was 60 to 130 on 32 cores, so only ratios mean much. The server predates `78cecb3`.
 
 | | Rust | Python | Python's own CPU |
 |---|---|---|---|

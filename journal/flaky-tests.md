@@ -70,6 +70,10 @@ Ten of the `cli` failures and six of the others are the two deterministic regres
 
 `late_restore_discards_later_writes.py --delete` once got no response within 60 s, and passed 26 other runs of that build. Its rule selected peer connections by destination address and source port alone, and the kernel gives the same source port to connections with other destination ports. Without the product, such a rule for 30 ports dropped 12 of 5,000 client connections, and none once it named port 8081. All four such rules now name it. The failed run kept no logs, so this is its likely cause, not a proven one.
 
+## A count of reads that depended on their order
+
+`the_key_of_a_placeholder_row_causes_no_scan_of_a_local_index_leaf` failed in 3 of 360 runs, always with 5 reads in place of 4 for its first update. That update only makes the index leaf local, and by reading, a pass of run-ahead between two arrivals guesses one more page. It is now set-up, and three later updates have the limit of 4.
+
 ## What still depends on time
 
 - `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.

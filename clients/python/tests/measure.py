@@ -1,6 +1,6 @@
 """Times the driver on an empty tenant: `python measure.py URL`.
 
-`crates/pagefill-client/examples/measure.rs` runs the same operations.
+`crates/pagefill-client/examples/driver_speed.rs` runs the same operations.
 """
 
 import asyncio

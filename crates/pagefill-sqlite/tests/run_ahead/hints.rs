@@ -166,9 +166,12 @@ async fn a_constant_first_column_of_an_index_has_no_hint() {
 async fn the_key_of_a_placeholder_row_causes_no_scan_of_a_local_index_leaf() {
     let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
     let database = fixture.open_standby(false).await;
-    // Every placeholder row has the same key, so the first update makes its index leaf local.
-    for id in [5000, 10_000, 15_000] {
-        let sql = format!("UPDATE tasks SET rank = rank + 1 WHERE id = {id}");
+    let format_update = |id| format!("UPDATE tasks SET rank = rank + 1 WHERE id = {id}");
+    // Every placeholder row has the same key, so this update makes its index leaf local. Its own
+    // number of reads depends on which of them arrives first.
+    (database.prefetch(&create_workload(&[&format_update(5000)]))).await;
+    for id in [10_000, 15_000, 18_000] {
+        let sql = format_update(id);
         fixture.backend.stall_next_ranges(0);
         let misses = database.prefetch(&create_workload(&[&sql])).await;
         let read_count = fixture.backend.count_ranges();

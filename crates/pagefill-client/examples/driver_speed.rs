@@ -1,4 +1,4 @@
-//! Times the driver on an empty tenant: `cargo run --release --example measure -- URL`.
+//! Times the driver on an empty tenant: `cargo run --release --example driver_speed -- URL`.
 //!
 //! `clients/python/tests/measure.py` runs the same operations.
 
