@@ -145,3 +145,5 @@ was not found. These runs are too few to compare the builds.
 ## Why an overload outlasted its clients
 
 One task measured the load, which also stamped liveness, and swept every replica each 30 s, with one blocking call for each idle one. Short of CPU, the sweep took over 10 s, so the server failed its pings, and the repair work of those false failovers kept it short of CPU. The stamp now has a task that does nothing else, and the sweep another. `servers_answer_pings_while_their_sweeps_wait_for_a_thread` holds the only blocking thread for 90 s; before the change the tenant's group was replaced. Opens for clients that have left, and the lack of a budget for repair work, remain.
+
+One run of a release build with 3 servers on one core, 6,000 tenants and a retrying client for each: every first write succeeded within 141 s, after 7,614 refusals with `OVERLOADED`. There was no failover, and canary writes succeeded 1 s later. `0fdca77` is reported never to have recovered from this load; it was not run again.

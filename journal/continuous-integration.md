@@ -4,7 +4,7 @@
 
 At `0fdca77`, CI took 28 minutes and ran 82 of 620 cases: the expected failures, of which it accepted a pass too. So no case protected a fix. The aim was every case, in under 35 minutes on 32 cores from a fresh clone, with no retries and no failures by chance.
 
-All figures are from a machine of 32 cores that also ran unrelated builds and tests, at a load average of 25 to 200. None is from an idle machine.
+Unless stated otherwise, the figures are from a machine of 32 cores that also ran unrelated builds and tests, at a load average of 25 to 200.
 
 ## What the cases cost
 
@@ -33,7 +33,7 @@ From a fresh clone at `c64253b`. The first five stages run concurrently, and got
 | `test_cases` | 711 |
 | Total | 2,247 |
 
-The test stages took 21 minutes. The total was above the aim only through the starved builds; their duration on an idle machine is not measured here.
+The test stages took 21 minutes. The total was above the aim only through the starved builds. A fresh clone of `db94930` built in 354 s on the otherwise idle machine, and took 1,450 s in all.
 
 The suites run one at a time, because they depend on timeouts. If CI must become shorter, start the case of 707 s beside the other suites: it is idle.
 
