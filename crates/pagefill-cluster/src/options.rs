@@ -72,6 +72,10 @@ pub struct NodeOptions {
     )]
     pub rack: String,
 
+    /// Failure domain above racks; a tenant's group spans three zones if there are three
+    #[arg(long, env = "PAGEFILL_ZONE", value_name = "NAME", value_parser = parse_label)]
+    pub zone: Option<String>,
+
     /// Name that all servers of the cluster share; set it if they reach one bucket through several
     /// endpoints [default: a hash of --store and --store-endpoint]
     #[arg(long, env = "PAGEFILL_CLUSTER_NAME", value_name = "NAME", value_parser = parse_label)]

@@ -7,7 +7,9 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use comfy_table::Table;
 use indicatif::HumanDuration;
-use pagefill_cluster::{NodeStatus, TenantListEntry, TenantState, TenantStatus};
+use pagefill_cluster::{
+    NodeStatus, TenantListEntry, TenantState, TenantStatus, placement::domains::format_location,
+};
 use pagefill_format::TenantName;
 use reqwest::Method;
 use serde_json::json;
@@ -178,7 +180,7 @@ fn build_node_table(nodes: &[NodeStatus]) -> Table {
     for node in nodes {
         table.add_row([
             node.id.to_string(),
-            node.rack.to_string(),
+            format_location(node.zone.as_deref(), &node.rack),
             node.address.to_string(),
             node.state.to_string(),
             node.owned_tenant_count.to_string(),

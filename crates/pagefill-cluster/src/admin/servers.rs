@@ -16,6 +16,7 @@ use crate::{
         wire::{Message, Response},
     },
     peers::{Peers, failure_detector::FAILURE_TIMEOUT, request_lease::LeaseGrantor},
+    placement::domains::parse_location,
     transport::CallError,
 };
 
@@ -48,9 +49,11 @@ impl ServerCommands {
                 }
                 _ => (NodeState::Unreachable, Default::default(), 0, Vec::new()),
             };
+            let (zone, rack) = parse_location(member);
             NodeStatus {
                 id: member.id.clone(),
-                rack: member.rack.clone(),
+                rack: rack.to_owned(),
+                zone: zone.map(str::to_owned),
                 address: member.address.clone(),
                 state,
                 owned_tenant_count: load.owned_count,

@@ -76,7 +76,11 @@ impl GroupSelector {
         }
     }
 
-    /// Returns a group that has more racks or servers than `current`, and as many of its members as possible.
+    pub fn is_complete_group(&self, peers: &GroupPeers) -> bool {
+        (peers.measure_spread(&self.process.identity)).is_complete(&self.registry.get_members())
+    }
+
+    /// Returns a group that has more racks, servers or zones than `current`, and as many of its members as possible.
     /// It sends no ping unless there is one.
     pub async fn find_better_group(
         &self,
@@ -84,9 +88,8 @@ impl GroupSelector {
         tenant_bytes: u64,
         current: &GroupPeers,
     ) -> Option<GroupPeers> {
-        let count_domains =
-            |group: &GroupPeers| group.count_racks_and_servers(&self.process.identity);
-        if count_domains(current) == (3, 3) {
+        let measure_spread = |group: &GroupPeers| group.measure_spread(&self.process.identity);
+        if self.is_complete_group(current) {
             return None;
         }
         for (keeps_standby, keeps_witness) in [(true, false), (false, true), (false, false)] {
@@ -94,11 +97,11 @@ impl GroupSelector {
                 standby: current.standby.clone().filter(|_| keeps_standby),
                 witness: current.witness.clone().filter(|_| keeps_witness),
             };
-            if count_domains(&self.choose_group(tenant, tenant_bytes, &kept))
-                > count_domains(current)
+            if measure_spread(&self.choose_group(tenant, tenant_bytes, &kept))
+                > measure_spread(current)
             {
                 let group = self.find_group(tenant, tenant_bytes, &kept).await;
-                return (count_domains(&group) > count_domains(current)).then_some(group);
+                return (measure_spread(&group) > measure_spread(current)).then_some(group);
             }
         }
         None
@@ -106,7 +109,7 @@ impl GroupSelector {
 
     /// Returns the group of this server and `peers`. It is replicated only if it spans three racks.
     pub fn create_ownership(&self, peers: GroupPeers, durability: Durability) -> Ownership {
-        let is_complete = peers.count_racks_and_servers(&self.process.identity) == (3, 3);
+        let is_complete = (peers.measure_spread(&self.process.identity)).has_three_racks();
         let mut peers = peers.iter().cloned();
         let (standby, witness) = (peers.next(), peers.next());
         let witness = witness.filter(|_| !self.process.options.is_disabled(Mechanism::Witness));

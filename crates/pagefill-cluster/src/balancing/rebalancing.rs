@@ -11,7 +11,11 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     balancing::Balancer,
     message::wire::{Message, Response},
-    placement::{Liveness, Load, choose_move, compute_mean_cost, is_move_due},
+    placement::{
+        Liveness, Load, choose_move, compute_mean_cost,
+        domains::{find_shared_domain, is_same_rack},
+        is_move_due,
+    },
     replication::{replica::Replica, standby_feed::PlannedMove},
 };
 
@@ -57,9 +61,13 @@ impl Balancer {
     /// Returns whether a tenant that this server asked `source` for keeps that server as its standby.
     /// It has the pages, where any other would have to load them behind the fills of other moves.
     pub fn should_keep_as_standby(&self, replica: &Replica, source: &NodeIdentity) -> bool {
+        let identity = &self.process.identity;
         let has_space = |load: Load| load.get_spare_bytes() >= replica.get_size();
         self.incoming_tenants.lock().contains_key(&replica.tenant)
-            && source.rack != self.process.identity.rack
+            && (self.registry.get_members().iter()).all(|member| {
+                find_shared_domain(source, identity) <= find_shared_domain(member, identity)
+            })
+            && !is_same_rack(source, identity)
             && self.peers.get_liveness(source) == Liveness::Alive
             && self.peers.get_load(source).is_some_and(has_space)
     }

@@ -1,9 +1,9 @@
-//! Keeps an owner's group at three working servers in three racks, at the tenant's durability level.
+//! Keeps an owner's group at three working servers in three racks or zones, at the tenant's durability level.
 //!
 //! The owner changes its group by sealing its own epoch. Its streams and reads go on meanwhile, and
 //! commits wait for that one round trip.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use derive_new::new;
 use futures::future::join_all;
@@ -19,7 +19,10 @@ use crate::{
     message::{Reply, Request},
     options::Mechanism,
     peers::{Peers, failure_detector::FAILURE_TIMEOUT, request_lease::RequestLease},
-    placement::{GroupPeers, Liveness},
+    placement::{
+        GroupPeers, Liveness,
+        domains::{find_shared_domain, is_same_rack},
+    },
     process::Process,
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
@@ -223,8 +226,8 @@ impl GroupChanges {
         {
             let witness = kept
                 .iter()
-                .filter(|peer| peer.rack != target.rack)
-                .last()
+                .filter(|peer| !is_same_rack(peer, target))
+                .max_by_key(|peer| Reverse(find_shared_domain(peer, target)))
                 .cloned();
             (kept.standby, kept.witness) = (Some(target.clone()), witness);
             reason = Some(ReconfigurationReason::Planned);
@@ -343,8 +346,7 @@ impl GroupChanges {
                 _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
                 continue;
             }
-            let is_complete = current.count_racks_and_servers(&self.process.identity) == (3, 3);
-            let is_improvable = may_grow && !is_complete;
+            let is_improvable = may_grow && !self.selector.is_complete_group(&current);
             let deadline = match is_improvable && self.registry.get_members().len() > 1 {
                 true => improve_at.max(self.process.get_next_tick(CHECK_INTERVAL)),
                 false => Instant::now() + HEALTHY_CHECK_INTERVAL,

@@ -183,6 +183,7 @@ pub struct Failover {
 pub struct NodeStatus {
     pub id: String,
     pub rack: String,
+    pub zone: Option<String>,
     pub address: String,
     pub state: NodeState,
     pub owned_tenant_count: u64,

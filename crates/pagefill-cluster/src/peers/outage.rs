@@ -12,7 +12,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     peers::{Peers, failure_detector::FAILURE_TIMEOUT},
-    placement::{Liveness, Load},
+    placement::{
+        Liveness, Load,
+        domains::{find_shared_domain, is_same_rack},
+    },
     transport::PING_TIMEOUT,
 };
 
@@ -25,11 +28,10 @@ fn get_host(server: &NodeIdentity) -> &str {
 }
 
 /// The servers whose pings explain the unresponsive duration of a peer. None is on its host or on this server's.
-#[derive(Default)]
 struct Sample<'a> {
     /// Servers of the peer's rack.
     neighbours: Vec<&'a NodeIdentity>,
-    /// Servers of other racks, one from each.
+    /// Servers of other racks, one from each, and outside the peer's zone if there are any.
     controls: Vec<&'a NodeIdentity>,
 }
 
@@ -47,18 +49,24 @@ impl Peers {
             ![get_host(peer), get_host(&self.process.identity)].contains(&get_host(member))
         });
         // A server that has been down for long says nothing about this moment.
-        let is_recent = |member| match self.get_unresponsive_duration(member) {
+        let is_recent = |member: &NodeIdentity| match self.get_unresponsive_duration(member) {
             Duration::MAX => self.get_failure_duration(member) < FAILURE_TIMEOUT,
             unresponsive_duration => unresponsive_duration < FAILURE_TIMEOUT,
         };
-        let mut sample = Sample::default();
-        for member in others {
-            if member.rack == peer.rack {
-                if sample.neighbours.len() < SAMPLED_HOST_COUNT && is_recent(member) {
-                    sample.neighbours.push(member);
-                }
-            } else if sample.controls.len() < SAMPLED_HOST_COUNT
-                && (sample.controls.iter()).all(|control| control.rack != member.rack)
+        let neighbours = others
+            .clone()
+            .filter(|member| is_same_rack(member, peer) && is_recent(member));
+        let mut sample = Sample {
+            neighbours: neighbours.take(SAMPLED_HOST_COUNT).collect(),
+            controls: Vec::new(),
+        };
+        let mut candidates: Vec<_> = others
+            .filter(|member| !is_same_rack(member, peer))
+            .collect();
+        candidates.sort_by_cached_key(|member| find_shared_domain(member, peer));
+        for member in candidates {
+            if sample.controls.len() < SAMPLED_HOST_COUNT
+                && !(sample.controls.iter()).any(|control| is_same_rack(control, member))
                 && self.get_liveness(member) != Liveness::Dead
                 && Some(member) != unresponsive_owner
             {

@@ -18,7 +18,10 @@ use crate::{
         Peers,
         failure_detector::{FailureDetector, PeerHealth},
     },
-    placement::{Candidate, Liveness, Load, are_partners},
+    placement::{
+        Candidate, Liveness, Load, are_partners,
+        domains::{is_same_rack, parse_location},
+    },
     transport::{CallError, Lane, PING_TIMEOUT},
 };
 
@@ -181,9 +184,13 @@ impl Peers {
             return;
         }
         self.registry.store.yield_background();
-        // If the whole rack is down, a failover must not name its other servers for the new group.
+        // If the whole rack or zone is down, a failover must not name its other servers for the new group.
         let members = self.registry.members.borrow().clone();
-        for member in members.iter().filter(|member| member.rack == peer.rack) {
+        let (zone, _) = parse_location(peer);
+        let is_affected = |member: &&NodeIdentity| {
+            is_same_rack(member, peer) || zone.is_some() && parse_location(member).0 == zone
+        };
+        for member in members.iter().filter(is_affected) {
             if are_partners(&self.process.identity, member, members.len()) {
                 self.start_ping(member, DOWN_PING_INTERVAL);
             }

@@ -10,7 +10,10 @@ use pagefill_store::Store;
 use tokio::{sync::SetOnce, task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use crate::{error::StartError, options::NodeOptions, process::bucket_lease::BucketLease};
+use crate::{
+    error::StartError, options::NodeOptions, placement::domains::format_location,
+    process::bucket_lease::BucketLease,
+};
 
 pub(crate) struct Process {
     pub identity: NodeIdentity,
@@ -31,7 +34,7 @@ impl Process {
             identity: NodeIdentity {
                 id: options.node_id.clone(),
                 incarnation: fastrand::u64(..),
-                rack: options.rack.clone(),
+                rack: format_location(options.zone.as_deref(), &options.rack),
                 address,
             },
             options,

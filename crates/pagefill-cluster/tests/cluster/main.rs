@@ -45,3 +45,4 @@ mod tenant_list;
 mod upgrade;
 mod usage;
 mod write_admission;
+mod zones;

@@ -2,7 +2,9 @@
 
 use pagefill_cluster::{
     Liveness,
-    placement::{Candidate, GroupPeers, Load, choose_group, choose_move},
+    placement::{
+        Candidate, GroupPeers, Load, are_partners, choose_group, choose_move, domains::GroupSpread,
+    },
 };
 use pagefill_format::NodeIdentity;
 
@@ -122,4 +124,61 @@ fn move_for_balance_leaves_the_target_room_to_inherit() {
         )
     };
     assert_eq!([choose(20), choose(19)], [Some(0), None]);
+}
+
+/// Returns the zones of the group that server 0 picks among 600, which are in zone `index % 3`.
+fn choose_zones(tenant_index: usize, is_suspected: impl Fn(&NodeIdentity) -> bool) -> [u64; 2] {
+    let members = Vec::from_iter((0..600).map(create_zoned_identity));
+    let create_candidate = |identity| Candidate {
+        identity,
+        liveness: match is_suspected(identity) {
+            true => Liveness::Suspect,
+            false => Liveness::Alive,
+        },
+        load: Some(create_load(0, 0, 100)),
+    };
+    let candidates = Vec::from_iter(members.iter().map(create_candidate));
+    let tenant = format!("tenant-{tenant_index}").parse().unwrap();
+    let group = choose_group(&members[0], &tenant, GB, &Default::default(), &candidates);
+    assert!(group.measure_spread(&members[0]).has_three_racks());
+    [group.standby, group.witness].map(|member| member.unwrap().incarnation % 3)
+}
+
+fn create_zoned_identity(index: u64) -> NodeIdentity {
+    NodeIdentity {
+        id: format!("server-{index}"),
+        incarnation: index,
+        rack: format!("zone-{}/rack-{}", index % 3, index % 7),
+        address: String::new(),
+    }
+}
+
+#[test]
+fn group_spans_three_zones() {
+    for tenant_index in 0..100 {
+        assert!([[1, 2], [2, 1]].contains(&choose_zones(tenant_index, |_| false)));
+    }
+}
+
+#[test]
+fn group_avoids_a_zone_in_which_no_partner_answers() {
+    let owner = create_zoned_identity(0);
+    let is_suspected =
+        |server: &NodeIdentity| server.incarnation % 3 == 2 && are_partners(server, &owner, 600);
+    for tenant_index in 0..100 {
+        assert_eq!(choose_zones(tenant_index, is_suspected), [1, 1]);
+    }
+}
+
+#[test]
+fn rack_is_the_same_while_only_one_of_its_servers_has_a_zone() {
+    let count_racks = |racks: [&str; 3]| {
+        let members = racks.map(|rack| NodeIdentity {
+            rack: rack.to_owned(),
+            ..create_zoned_identity(0)
+        });
+        GroupSpread::measure(&members.each_ref()).rack_count
+    };
+    assert_eq!(count_racks(["a/r1", "b/r1", "c/r1"]), 3);
+    assert_eq!(count_racks(["a/r1", "r1", "b/r2"]), 2);
 }

@@ -141,7 +141,8 @@ impl Transport for NodeTransport {
 }
 
 impl Network {
-    /// Starts a server with an empty disk. Its rack is the part of `id` before any period.
+    /// Starts a server with an empty disk. Its rack is the part of `id` before any period, and its
+    /// zone the part of that before a hyphen, if it begins with `zone`.
     pub async fn start_node(
         self: &Arc<Self>,
         directory: &Path,
@@ -173,6 +174,8 @@ impl Network {
         let options = Arguments::parse_from(arguments).options;
         let options = NodeOptions {
             versions,
+            zone: (id.split_once('-').map(|(zone, _)| zone.to_owned()))
+                .filter(|zone| zone.starts_with("zone")),
             page_memory: self.page_memory.lock().unwrap_or(options.page_memory),
             snapshot_interval: (self.snapshot_interval.lock()).unwrap_or(options.snapshot_interval),
             ..options

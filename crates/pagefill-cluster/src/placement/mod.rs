@@ -3,11 +3,17 @@
 //! No server plans for the fleet. Each picks the groups of its own tenants among its partners, and
 //! asks for tenants when it has spare disk space or less than its share.
 
+pub mod domains;
+
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use pagefill_format::{NodeIdentity, Ownership, TenantName};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+
+use crate::placement::domains::{
+    GroupSpread, SharedDomain, count_zones, find_shared_domain, parse_location,
+};
 
 /// How many members are compared for a standby, and how many hold each tenant's route.
 pub const CHOICE_COUNT: usize = 3;
@@ -73,15 +79,15 @@ impl Load {
     }
 }
 
-/// Orders `members` for `tenant` by rendezvous hashing, with the second in another rack than the first.
+/// Orders `members` for `tenant` by rendezvous hashing, with the second in another zone than the
+/// first, or else in another rack.
 /// The first owns a tenant that has no owner, and the first `CHOICE_COUNT` know its route.
 pub fn rank_members<'a>(members: &'a [NodeIdentity], tenant: &TenantName) -> Vec<&'a NodeIdentity> {
     let mut ranked: Vec<_> = members.iter().collect();
     ranked.sort_by_cached_key(|member| compute_rank(member, tenant));
-    if let Some(index) = ranked
-        .iter()
-        .position(|member| member.rack != ranked[0].rack)
-    {
+    let second =
+        (1..ranked.len()).min_by_key(|index| find_shared_domain(ranked[0], ranked[*index]));
+    if let Some(index) = second {
         ranked[1..=index].rotate_right(1);
     }
     ranked
@@ -123,19 +129,16 @@ impl GroupPeers {
         self.standby.iter().chain(&self.witness)
     }
 
-    /// Returns the numbers of racks and of servers in the group. More of either is better.
-    pub fn count_racks_and_servers(&self, owner: &NodeIdentity) -> (usize, usize) {
-        let members = || self.iter().chain([owner]);
-        let racks: BTreeSet<_> = members().map(|member| &member.rack).collect();
-        (racks.len(), members().count())
+    pub fn measure_spread(&self, owner: &NodeIdentity) -> GroupSpread {
+        GroupSpread::measure(&Vec::from_iter(self.iter().chain([owner])))
     }
 }
 
 /// Fills the roles that are empty in `kept`, or whose server is dead, draining or no member.
 /// A role stays empty only if no other server is eligible.
 ///
-/// The preferences, strongest first: not suspected; in a rack of its own; for the standby, with
-/// disk space to inherit the tenant; a partner of the other members; for the standby, least loaded
+/// The preferences, strongest first: not suspected, nor its zone; in a rack of its own; in a zone of its own;
+/// for the standby, with disk space to inherit the tenant; a partner of the other members; for the standby, least loaded
 /// of `CHOICE_COUNT`.
 pub fn choose_group(
     owner: &NodeIdentity,
@@ -155,23 +158,39 @@ pub fn choose_group(
         let mut usable = iter_usable().map(|candidate| candidate.identity);
         usable.find(|identity| Some(*identity) == member.as_ref())
     };
-    let racks: BTreeSet<_> = (candidates.iter())
-        .map(|candidate| &candidate.identity.rack)
-        .collect();
-    // One rack's loss passes a server this fraction of the tenants for which it is the standby.
-    let other_rack_count = racks.len().saturating_sub(1).max(1) as u64;
+    let identities = candidates.iter().map(|candidate| candidate.identity);
+    let domain_count = match count_zones(identities.clone()) {
+        0 | 1 => BTreeSet::from_iter(identities.map(|identity| &identity.rack)).len(),
+        zone_count => zone_count,
+    };
+    // One domain's loss passes a server this fraction of the tenants for which it is the standby.
+    let other_domain_count = domain_count.saturating_sub(1).max(1) as u64;
     let grade_disk_space = |load: Load| match load.get_spare_bytes().checked_sub(tenant_bytes) {
-        Some(spare_bytes) if spare_bytes >= load.standby_bytes / other_rack_count => 0,
+        Some(spare_bytes) if spare_bytes >= load.standby_bytes / other_domain_count => 0,
         Some(_) => 1,
         None => 3,
     };
+    // A server pings only its partners, so they stand for the rest of their zone.
+    let (mut live_zones, mut partner_zones) = (BTreeSet::new(), BTreeSet::new());
+    for candidate in candidates {
+        if let (Some(zone), _) = parse_location(candidate.identity)
+            && are_partners(candidate.identity, owner, candidates.len())
+        {
+            partner_zones.insert(zone);
+            live_zones.extend((candidate.liveness == Liveness::Alive).then_some(zone));
+        }
+    }
+    let is_zone_lost = |zone: &str| partner_zones.contains(zone) && !live_zones.contains(zone);
     let list_best = |other: Option<&NodeIdentity>, is_standby: bool| {
-        let count_domains = |candidate: &Candidate| {
+        let grade_candidate = |candidate: &Candidate| {
             let identity = candidate.identity;
+            let shared_domains =
+                [Some(owner), other].map(|member| Some(find_shared_domain(identity, member?)));
             (
+                parse_location(identity).0.is_some_and(is_zone_lost),
                 candidate.liveness,
-                identity.rack == owner.rack,
-                other.is_some_and(|other| identity.rack == other.rack),
+                shared_domains.map(|domain| domain == Some(SharedDomain::Rack)),
+                shared_domains,
                 is_standby.then(|| candidate.load.map_or(2, grade_disk_space)),
                 !are_partners(identity, owner, candidates.len()),
                 other.is_some_and(|other| !are_partners(identity, other, candidates.len())),
@@ -180,10 +199,10 @@ pub fn choose_group(
         let mut graded: Vec<_> = iter_usable()
             .filter(|candidate| other.is_none_or(|other| other.id != candidate.identity.id))
             .filter(|candidate| candidate.load.is_none_or(|load| load.has_store_access))
-            .map(|candidate| (count_domains(candidate), candidate))
+            .map(|candidate| (grade_candidate(candidate), candidate))
             .collect();
-        let best_grade = graded.iter().map(|(count_domains, _)| *count_domains).min();
-        graded.retain(|(count_domains, _)| Some(*count_domains) == best_grade);
+        let best_grade = graded.iter().map(|(grade, _)| *grade).min();
+        graded.retain(|(grade, _)| Some(*grade) == best_grade);
         graded.sort_by_cached_key(|(_, candidate)| compute_rank(candidate.identity, tenant));
         graded.into_iter().map(|(_, candidate)| candidate)
     };
