@@ -115,6 +115,17 @@ pub struct NodeOptions {
     )]
     pub rebalance_interval: Duration,
 
+    /// Time without a request after which a tenant is closed, unless it is among the 128 most
+    /// recently used of this server's tenants of 8 MiB or more
+    #[arg(
+        long,
+        env = "PAGEFILL_TENANT_IDLE_TIMEOUT",
+        default_value = "5m",
+        value_name = "DURATION",
+        value_parser = humantime::parse_duration
+    )]
+    pub tenant_idle_timeout: Duration,
+
     /// Least time without an answer from an owner before a write has it replaced, up to 3s [default: 45ms plus recent ping delays]
     #[arg(
         long,
@@ -216,6 +227,11 @@ fn parse_takeover_timeout(text: &str) -> Result<Duration, String> {
 impl NodeOptions {
     pub(crate) fn get_wal_directory(&self) -> PathBuf {
         (self.wal_dir.clone()).unwrap_or_else(|| self.data_dir.join("wal"))
+    }
+
+    /// Returns the interval at which each tenant's requests are counted.
+    pub(crate) fn get_activity_interval(&self) -> Duration {
+        (self.tenant_idle_timeout / 10).clamp(Duration::from_secs(1), Duration::from_secs(30))
     }
 
     pub(crate) fn is_disabled(&self, mechanism: Mechanism) -> bool {

@@ -15,9 +15,15 @@ use crate::balancing::Balancer;
 /// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const RATE_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Balancer {
+    fn lacks_fill_space(&self) -> bool {
+        let missing_bytes = self.load.lock().missing_bytes;
+        missing_bytes > 0
+            && missing_bytes > BackgroundLimits::measure_fill_space(&self.process.options.data_dir)
+    }
+
+    /// The files of a closed tenant are deleted only if the fills need their space.
     async fn delete_unused_directories(&self) -> std::io::Result<()> {
         for entry in std::fs::read_dir(self.process.get_tenants_directory())? {
             let Some(tenant) = entry?
@@ -27,6 +33,11 @@ impl Balancer {
             else {
                 continue;
             };
+            if (self.routes).is_former_member(&tenant, &self.process.identity)
+                && !self.lacks_fill_space()
+            {
+                continue;
+            }
             let (directory_lock, path) = (
                 self.replicas.lock_directory(&tenant).await,
                 self.process.get_tenant_directory(&tenant),
@@ -62,9 +73,7 @@ impl Balancer {
         let mut due_at = Instant::now() + CLEANUP_INTERVAL;
         loop {
             sleep_until(self.process.get_next_tick(DISK_CHECK_INTERVAL)).await;
-            let missing_bytes = self.load.lock().missing_bytes;
-            if missing_bytes > BackgroundLimits::measure_fill_space(&self.process.options.data_dir)
-            {
+            if self.lacks_fill_space() {
                 self.trim_former_tenants().await;
             } else if Instant::now() < due_at {
                 continue;
@@ -78,14 +87,18 @@ impl Balancer {
 
     /// Updates each replica's request rate, and frees what an idle one does not need.
     pub async fn run_replica_sweeps(self: Arc<Self>) {
+        let interval = self.process.options.get_activity_interval();
         loop {
-            sleep(RATE_INTERVAL).await;
+            sleep(interval).await;
             for replica in self.replicas.list_replicas() {
                 replica.log.lock_head().remove_expired_idempotency_records();
+                if replica.request_count.load(Relaxed) > 0 {
+                    *replica.active_at.lock() = Instant::now();
+                }
                 let request_count = replica.request_count.swap(0, Relaxed);
                 replica
                     .requests_per_second
-                    .store(request_count / RATE_INTERVAL.as_secs(), Relaxed);
+                    .store(request_count / interval.as_secs(), Relaxed);
                 if request_count == 0 {
                     run_blocking(move || replica.database.drop_idle_connections()).await;
                 }

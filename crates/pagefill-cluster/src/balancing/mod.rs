@@ -18,6 +18,7 @@ use crate::{
     placement::Load,
     process::Process,
     replication::{Replication, replica_table::ReplicaTable},
+    routing::routes::RouteTable,
 };
 
 /// This server's load, and the moves of tenants that change it.
@@ -27,6 +28,7 @@ pub(crate) struct Balancer {
     registry: Arc<Registry>,
     peers: Arc<Peers>,
     replicas: Arc<ReplicaTable>,
+    routes: Arc<RouteTable>,
     replication: Arc<Replication>,
     /// What pings report.
     #[new(default)]

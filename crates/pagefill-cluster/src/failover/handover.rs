@@ -50,7 +50,7 @@ pub(crate) struct Handovers {
 
 impl Handovers {
     /// A replicated group commits without the store, so it keeps its write lock free until the store works.
-    async fn wait_for_store(
+    pub(super) async fn wait_for_store(
         self: &Arc<Self>,
         owner: &Owner,
         replica: &Arc<Replica>,

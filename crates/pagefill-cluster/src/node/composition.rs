@@ -16,8 +16,9 @@ use crate::{
     error::StartError,
     execution::{Executor, admission::Admission, metering::UsageMeter},
     failover::{
-        group_change::GroupChanges, handover::Handovers, owner_lookup::OwnerLookups,
-        store_access::StoreAccess, successor_requests::SuccessorRequests, takeover::Takeovers,
+        group_change::GroupChanges, handover::Handovers, idle_closure::IdleClosure,
+        owner_lookup::OwnerLookups, store_access::StoreAccess,
+        successor_requests::SuccessorRequests, takeover::Takeovers,
     },
     keys::{KeyRotation, ring::KeyRing},
     maintenance::{collection::Collector, compaction::Compactions, fill::Fills},
@@ -87,9 +88,12 @@ impl Node {
             let compactions = create!(Compactions: process);
             let collector = create!(Collector: process, registry, settings, routes, router);
             let selector = create!(GroupSelector: process, registry, peers);
-            let balancer = create!(Balancer: process, registry, peers, replicas, replication);
+            let balancer =
+                create!(Balancer: process, registry, peers, replicas, routes, replication);
             let store_access = create!(StoreAccess: process, registry, peers, selector);
             let handovers = create!(Handovers: process, peers, replicas, routes, store_access);
+            let idle_closure = create!(IdleClosure:
+                process, replicas, router, replication, compactions, handovers);
             let takeovers = create!(Takeovers:
                 process, registry, peers, routes, router, replication, selector, balancer,
                 store_access);
@@ -137,6 +141,7 @@ impl Node {
                 balancer,
                 store_access,
                 handovers,
+                idle_closure,
                 successor_requests,
                 group_changes,
                 owner_lookups,
@@ -159,6 +164,7 @@ impl Node {
         process.spawn(self.lease_renewal.clone().run_bucket_lease());
         process.spawn(self.store_access.clone().detect_store_loss());
         process.spawn(self.handovers.clone().watch_owners());
+        process.spawn(self.idle_closure.clone().run_closures());
         process.spawn(self.lease_renewal.clone().run_notice_collection());
         process.spawn(self.registration.clone().run_membership());
         process.spawn(self.router.clone().run_route_sweeps());

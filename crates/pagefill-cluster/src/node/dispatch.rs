@@ -131,7 +131,8 @@ impl Node {
             }
             TenantRequest::AnnounceRoute(route) => {
                 self.replication.record_replicated_role(tenant, &route);
-                self.routes.learn_route(tenant, route);
+                self.routes.learn_route(tenant, route.clone());
+                self.replication.observe_release(tenant, &route);
                 Reply::Done
             }
             TenantRequest::CommitNotice(notice) => {

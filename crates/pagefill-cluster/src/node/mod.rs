@@ -20,8 +20,9 @@ use crate::{
     error::{RequestError, StartError},
     execution::{Executor, metering::UsageMeter},
     failover::{
-        group_change::GroupChanges, handover::Handovers, owner_lookup::OwnerLookups,
-        store_access::StoreAccess, successor_requests::SuccessorRequests, takeover::Takeovers,
+        group_change::GroupChanges, handover::Handovers, idle_closure::IdleClosure,
+        owner_lookup::OwnerLookups, store_access::StoreAccess,
+        successor_requests::SuccessorRequests, takeover::Takeovers,
     },
     keys::{
         KeyRotation,
@@ -72,6 +73,7 @@ pub struct Node {
     balancer: Arc<Balancer>,
     store_access: Arc<StoreAccess>,
     handovers: Arc<Handovers>,
+    idle_closure: Arc<IdleClosure>,
     successor_requests: Arc<SuccessorRequests>,
     group_changes: Arc<GroupChanges>,
     owner_lookups: Arc<OwnerLookups>,

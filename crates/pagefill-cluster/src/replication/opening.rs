@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use pagefill_format::TenantName;
+use pagefill_protocol::Event;
 use pagefill_sqlite::Database;
 use pagefill_storage::{Log, LogObserver, TenantBucket};
 use pagefill_store::Priority;
@@ -86,6 +87,7 @@ impl Replication {
 
             request_count: 0.into(),
             requests_per_second: 0.into(),
+            active_at: Instant::now().into(),
             extensions: Extensions::default(),
             closing: self.process.stopping.child_token(),
         });
@@ -109,8 +111,40 @@ impl Replication {
             .spawn(async move { replication.close_replica(&replica, false).await });
     }
 
+    /// Ends this server's part in the last group of `tenant`, if `route` names no owner.
+    pub fn observe_release(self: &Arc<Self>, tenant: &TenantName, route: &Route) {
+        if route.ownership.is_some()
+            || !self.routes.is_former_member(tenant, &self.process.identity)
+        {
+            return;
+        }
+        (self.get_driver(tenant)).handle_event(Event::EpochBegun(route.position.epoch));
+        if let Some(replica) = self.replicas.find_replica(tenant)
+            && replica.is_current_standby(&self.process.identity)
+        {
+            let replication = self.clone();
+            (self.process).spawn(async move { replication.close_released_replica(&replica).await });
+        }
+    }
+
+    /// Closes `replica` and keeps its files, unless the tenant has an owner again or is about to.
+    pub async fn close_released_replica(&self, replica: &Arc<Replica>) {
+        let _directory = self.replicas.lock_directory(&replica.tenant).await;
+        let route = self.routes.get_route(&replica.tenant);
+        if route.is_some_and(|route| route.ownership.is_none())
+            && !replica.driver.get_status().is_sealing
+        {
+            self.close_locked_replica(replica, true).await;
+        }
+    }
+
     pub async fn close_replica(&self, replica: &Arc<Replica>, keeps_files: bool) {
         let _directory = self.replicas.lock_directory(&replica.tenant).await;
+        self.close_locked_replica(replica, keeps_files).await;
+    }
+
+    /// The caller holds the lock of the tenant's directory.
+    async fn close_locked_replica(&self, replica: &Arc<Replica>, keeps_files: bool) {
         if self
             .replicas
             .find_replica(&replica.tenant)

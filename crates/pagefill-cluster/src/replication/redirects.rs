@@ -19,7 +19,7 @@ impl Replication {
             return None;
         }
         self.routes
-            .get_route(tenant)
+            .get_last_owned_route(tenant)
             .filter(|route| route.supersedes(known_route))
             .filter(|route| {
                 route

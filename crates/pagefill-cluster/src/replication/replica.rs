@@ -11,7 +11,7 @@ use pagefill_sqlite::{Database, Workload};
 use pagefill_storage::{Log, LogHead, LogObserver, StorageError};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -44,6 +44,8 @@ pub(crate) struct Replica {
     pub(super) probes: NextFlight<(), StorageError>,
     pub request_count: AtomicU64,
     pub requests_per_second: AtomicU64,
+    /// When `request_count` was last reset from above zero, or this server became the owner.
+    pub active_at: Mutex<Instant>,
     pub extensions: Extensions,
     pub closing: CancellationToken,
 }
@@ -91,6 +93,7 @@ impl Replica {
 
     pub fn set_owner(&self, owner: Arc<Owner>) {
         *self.owner.lock() = Some(owner);
+        *self.active_at.lock() = Instant::now();
         self.probe_window.store(1, Relaxed);
         self.follower_wakeup.notify_one();
         self.role_changed.notify_waiters();

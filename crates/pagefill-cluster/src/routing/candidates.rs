@@ -44,12 +44,15 @@ type FinishedCall = (Result<Reply, CallError>, NodeIdentity, Instant);
 
 impl Router {
     /// Returns the servers to try in order: the owner, its standby, its witness, and then the members by rank.
+    /// The last group of a closed tenant comes first too, as it has the files.
     pub(super) fn iter_candidates(
         &self,
         tenant: &TenantName,
         route: Option<&Route>,
     ) -> impl Iterator<Item = NodeIdentity> + Send {
-        let named: Vec<_> = route
+        let last_owned_route = (route.filter(|route| route.ownership.is_none()))
+            .and_then(|_| self.routes.get_last_owned_route(tenant));
+        let named: Vec<_> = (last_owned_route.as_ref().or(route))
             .into_iter()
             .flat_map(|route| &route.ownership)
             .flat_map(Ownership::iter_members)

@@ -11,17 +11,18 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use pagefill_format::{NodeIdentity, TenantName};
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     message::{Reply, Request, TenantRequest, route::Route},
     peers::failure_detector::FAILURE_TIMEOUT,
-    placement::{CHOICE_COUNT, rank_members},
+    placement::{CHOICE_COUNT, GroupPeers, rank_members},
     routing::Router,
 };
 
 /// A sweep of 600 members takes a minute.
 const VISIT_INTERVAL: Duration = Duration::from_secs(1);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 const MEMBERS_PER_VISIT: usize = 10;
 /// How many members that were never visited are visited at once.
 const FIRST_VISIT_CONCURRENCY: usize = 4;
@@ -35,8 +36,19 @@ impl Router {
     }
 
     pub fn announce_route(self: &Arc<Self>, tenant: &TenantName, route: Route) {
+        self.announce_route_with_peers(tenant, route, &GroupPeers::default());
+    }
+
+    /// Tells the route holders, the peers of a replicated group, and `former_peers`.
+    pub fn announce_route_with_peers(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        route: Route,
+        former_peers: &GroupPeers,
+    ) {
         self.routes.learn_route(tenant, route.clone());
         let mut receivers = BTreeSet::from_iter(self.list_route_holders(tenant));
+        receivers.extend(former_peers.iter().cloned());
         let replicated_group = route.ownership.iter().filter(|group| group.is_replicated);
         receivers.extend(replicated_group.flat_map(|group| group.iter_members().skip(1).cloned()));
         let request = TenantRequest::AnnounceRoute(route).address(tenant);
@@ -108,12 +120,15 @@ impl Router {
             }
         };
         let sweep = async {
-            let mut unvisited = Vec::new();
+            let (mut unvisited, mut expired_at) = (Vec::new(), Instant::now());
             loop {
                 sleep_until(self.process.get_next_tick(VISIT_INTERVAL)).await;
                 if unvisited.is_empty() {
                     unvisited = self.registry.sample_peers(usize::MAX);
+                }
+                if expired_at.elapsed() >= EXPIRY_INTERVAL {
                     self.routes.remove_expired_routes();
+                    expired_at = Instant::now();
                 }
                 for member in unvisited.split_off(unvisited.len().saturating_sub(MEMBERS_PER_VISIT))
                 {

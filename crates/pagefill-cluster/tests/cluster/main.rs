@@ -24,6 +24,7 @@ mod disk_faults;
 mod group_commit;
 mod group_health;
 mod handover;
+mod idle_closure;
 mod idle_tenant;
 mod late_activation;
 mod late_requests;

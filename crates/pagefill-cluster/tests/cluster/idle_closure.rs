@@ -1,0 +1,119 @@
+//! Closing idle tenants, and opening them again. Time is virtual.
+
+use std::time::Duration;
+
+use pagefill_cluster::TenantState;
+use pagefill_format::Durability;
+use tokio::time::sleep;
+
+use crate::{call_counts::CallCounts, crashes::Cluster, streams::Stream};
+
+/// The default idle timeout of 5 minutes, and the checks that follow it.
+const CLOSURE_TIME: Duration = Duration::from_secs(400);
+const LEVELS: [Durability; 2] = [Durability::Bucket, Durability::Replicated];
+
+async fn is_closed(cluster: &Cluster, index: usize) -> bool {
+    cluster.get_status(index).await.state == TenantState::Closed
+}
+
+#[tokio::test(start_paused = true)]
+async fn closed_tenant_costs_nothing_even_when_its_owner_is_lost() {
+    for durability in LEVELS {
+        let cluster = Cluster::start(4, durability).await;
+        cluster.insert_rows(0, 3).await;
+        let [owner, standby, witness] = cluster.get_group(0).await;
+        sleep(CLOSURE_TIME).await;
+        assert!(is_closed(&cluster, 0).await);
+
+        cluster.network.messages.lock().clear();
+        let (counts, guard) = CallCounts::start_counting();
+        sleep(Duration::from_secs(30)).await;
+        cluster.crash_servers(&[owner]);
+        sleep(Duration::from_secs(30)).await;
+        drop(guard);
+        assert_eq!(*counts.0.lock(), Default::default());
+        let messages = std::mem::take(&mut *cluster.network.messages.lock());
+        let names_tenant = |bytes: &[u8]| bytes.windows(4).any(|window| window == b"\x03app");
+        assert!(!messages.iter().any(|(_, bytes)| names_tenant(bytes)));
+
+        cluster.insert_rows(witness, 1).await;
+        assert_eq!(cluster.count_rows(witness).await.unwrap(), 4);
+        let expected = standby.to_string();
+        assert_eq!(cluster.get_status(witness).await.owner, Some(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn closed_tenant_opens_on_its_files_through_a_new_server() {
+    let mut cluster = Cluster::start(5, Durability::Bucket).await;
+    let insert = "INSERT INTO item VALUES (randomblob(3000000))";
+    cluster.execute(0, insert).await.unwrap();
+    // The tenant leaves the server that ranks first for it.
+    let [first_owner, owner, _] = cluster.get_group(0).await;
+    cluster.crash_servers(&[first_owner]);
+    cluster.insert_rows(owner, 1).await;
+    cluster.start_server(first_owner, None).await;
+    sleep(Duration::from_secs(100)).await;
+    let [owner, ..] = cluster.get_group(owner).await;
+    assert_ne!(owner, first_owner);
+    // Past the expiry of other routes, and the deletion of unused files.
+    sleep(Duration::from_secs(5000)).await;
+    cluster.start_server(5, None).await;
+    assert!(is_closed(&cluster, 5).await);
+
+    let (counts, _guard) = CallCounts::start_counting();
+    let response = cluster.execute(5, "SELECT sum(length(hex(body))) FROM item");
+    assert!(response.await.unwrap().contains("6000002"));
+    assert_eq!(counts.0.lock().get("Get layers"), None);
+    assert!(
+        counts.0.lock().contains_key("Get manifest"),
+        "{:?}",
+        counts.0
+    );
+    cluster.insert_rows(5, 1).await;
+    assert_eq!(cluster.get_status(5).await.owner, Some(owner.to_string()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_or_active_tenant_stays_open() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let epoch = cluster.get_status(0).await.epoch;
+    for _ in 0..3 {
+        sleep(Duration::from_secs(280)).await;
+        cluster.count_rows(0).await.unwrap();
+    }
+    let insert = "INSERT INTO item VALUES (randomblob(9000000))";
+    cluster.execute(0, insert).await.unwrap();
+    sleep(2 * CLOSURE_TIME).await;
+    assert_eq!(cluster.get_status(0).await.epoch, epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_during_a_closure_succeed() {
+    for durability in LEVELS {
+        let cluster = Cluster::start(3, durability).await;
+        (0..3).for_each(|index| cluster.set_store_delay(index, Duration::from_millis(50)));
+        // The closure takes a few store round trips from its first request.
+        for (index, delay_ms) in (0..400).step_by(40).enumerate() {
+            sleep(Duration::from_secs(290)).await;
+            let (counts, guard) = CallCounts::start_counting();
+            while !counts.0.lock().keys().any(|call| call.ends_with(" log")) {
+                sleep(Duration::from_millis(10)).await;
+            }
+            drop(guard);
+            sleep(Duration::from_millis(delay_ms)).await;
+            let mut stream = Stream::new(cluster.get_node(index % 3), &cluster.tenant);
+            let write = async {
+                stream
+                    .execute(&["BEGIN", "INSERT INTO item VALUES (1)"])
+                    .await?;
+                sleep(Duration::from_secs(1)).await;
+                stream.execute(&["COMMIT"]).await
+            };
+            let (row_count, result) = tokio::join!(cluster.count_rows(1), write);
+            assert_eq!(row_count.unwrap(), index as u64);
+            result.unwrap();
+        }
+        assert_eq!(cluster.count_rows(2).await.unwrap(), 10);
+    }
+}
