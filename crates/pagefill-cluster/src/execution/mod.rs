@@ -1,6 +1,7 @@
 //! Admits and runs the SQL that reaches this server.
 
 pub(crate) mod admission;
+mod attempt_handler;
 mod backpressure;
 mod grant;
 mod idempotency;

@@ -1,26 +1,16 @@
-//! Handles the requests that a router sends: reads, attempts of a write, and demands for an owner.
+//! Handles the reads that a router sends.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use pagefill_format::{RequestId, TenantName, Txid};
-use pagefill_storage::{IdempotencyLookup, StorageError};
+use pagefill_format::{RequestId, TenantName};
+use pagefill_storage::StorageError;
 use pagefill_store::Priority;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::{
-    error::{ErrorCause, ErrorKind, RequestError},
-    execution::{
-        Executor,
-        idempotency::AttemptGuard,
-        pipeline::{GateError, check_expiry, wait_for_dependency},
-    },
-    message::{Attempt, Pipeline, Reply, baton::Baton, route::Route},
-    peers::request_lease::RequestLease,
-    replication::{
-        owner::{DURABILITY_TIMEOUT, Owner},
-        replica::Replica,
-    },
+    error::RequestError,
+    execution::Executor,
+    message::{Pipeline, Reply, route::Route},
 };
 
 /// A read is run again when the volume or its owner changes under it.
@@ -74,129 +64,5 @@ impl Executor {
             true => Err(StorageError::TenantNotFound(tenant.clone()).into()),
             false => Ok(Reply::Refused),
         }
-    }
-
-    /// Returns the response of an earlier attempt, or `None` if there was none that had an effect.
-    async fn replay_response(
-        &self,
-        replica: &Replica,
-        owner: &Owner,
-        attempt: &Attempt,
-        guard: &AttemptGuard,
-    ) -> Result<Option<Bytes>, GateError> {
-        let Some(retry) = &attempt.retry else {
-            return Ok(None);
-        };
-        let report_unknown =
-            |cause| GateError::Failed(ErrorKind::OutcomeUnknown.with_message(cause));
-        if let Some(previous) = &guard.previous {
-            let wait = timeout(
-                2 * DURABILITY_TIMEOUT,
-                owner.stepped_down.run_until_cancelled(previous.cancelled()),
-            );
-            wait.await.map_err(|_| {
-                report_unknown("an earlier attempt of the request is still running")
-            })?;
-        }
-        if let Some(body) = owner
-            .get_sessions()
-            .streams
-            .find_response(attempt.request_id)
-        {
-            return Ok(Some(body));
-        }
-        let (lookup, txid) = replica
-            .find_idempotency_record(attempt.request_id, retry)
-            .map_err(GateError::Failed)?;
-        // The owner held every earlier epoch's commits when it looked only if it is still the owner.
-        check_expiry(owner, &Baton::default(), false)?;
-        wait_for_dependency(replica, owner, txid, true).await?;
-        match lookup {
-            IdempotencyLookup::NotApplied => Ok(None),
-            IdempotencyLookup::Applied(Some(body)) => Ok(Some(body)),
-            IdempotencyLookup::Applied(None) => {
-                Err(GateError::Failed(ErrorCause::ResponseLost.into()))
-            }
-            IdempotencyLookup::Unknown => Err(report_unknown(
-                "the write's server failed, and it may or may not have been applied",
-            )),
-        }
-    }
-
-    pub async fn handle_execute(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-        pipeline: Pipeline,
-        attempt: Attempt,
-        lease: &Arc<RequestLease>,
-    ) -> Result<Reply, RequestError> {
-        let arrived_at = Instant::now();
-        let redirect = || self.routes.redirect_attempt(tenant, attempt.epoch);
-        let Some((replica, owner)) = self.replicas.find_owner(tenant) else {
-            return Ok(redirect());
-        };
-        let Some(guard) = owner.begin_attempt(&attempt) else {
-            return Ok(redirect());
-        };
-        let execute = async {
-            match self
-                .replay_response(&replica, &owner, &attempt, &guard)
-                .await
-            {
-                Ok(None) => {}
-                Ok(Some(body)) => {
-                    return Ok(Some(Reply::Response {
-                        body,
-                        route: replica.get_route(),
-                    }));
-                }
-                Err(GateError::SteppedDown) => return Ok(None),
-                Err(GateError::Failed(error)) => return Err(error),
-            }
-            // An open stream may hold the write lock for which all admitted requests are waiting.
-            // Streams have a limit of their own, and one request each.
-            let _permits = if pipeline.baton.get_stream_id().is_some() {
-                replica.request_count.fetch_add(1, Relaxed);
-                None
-            } else {
-                Some(
-                    self.admission
-                        .admit_request(&replica, pipeline.requests.get_byte_count())?,
-                )
-            };
-            let (request_id, lease) = (attempt.request_id, Some(lease));
-            self.execute_as_owner(&replica, &owner, &pipeline, request_id, lease, arrived_at)
-                .await
-        };
-        // A former owner commits nothing more, and without the store the request's pages never arrive.
-        let abandon = async {
-            owner.stepped_down.cancelled().await;
-            self.replication.wait_for_store_loss().await
-        };
-        let result = tokio::select! {
-            biased;
-            result = execute => result,
-            () = abandon => return Ok(Reply::Interrupted),
-        };
-        if result
-            .as_ref()
-            .is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown)
-        {
-            // A later attempt must find this one's idempotency record, if it has one.
-            let (txid, owner) = (owner.commits.lock().last_txid, owner.clone());
-            owner
-                .clone()
-                .spawn(async move { drop((owner.wait_until_durable(txid).await, guard)) });
-        } else if attempt.retry.is_some() {
-            // Until this owner's seal has won, another successor's may, with an earlier attempt in it.
-            let seal = timeout(
-                DURABILITY_TIMEOUT,
-                owner.wait_until_stored(&replica, Txid::ZERO),
-            );
-            if !matches!(seal.await, Ok(Ok(()))) {
-                return Ok(Reply::Interrupted);
-            }
-        }
-        Ok(result?.unwrap_or_else(redirect))
     }
 }
