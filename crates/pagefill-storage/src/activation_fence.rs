@@ -13,7 +13,9 @@ use pagefill_format::{Manifest, TenantLifecycle, TenantName, Txid, envelope::Env
 use pagefill_store::{Priority, Store, Version};
 use tokio::time::{Instant, sleep};
 
-use crate::{StorageError, TenantBucket, list_deleted_tenants, list_registered_tenants};
+use crate::{
+    StorageError, TenantBucket, list_deleted_tenants, tenant_registry::list_registered_page,
+};
 
 /// A reader fences a pending manifest that has not changed for this long. The delay doubles with each
 /// announcement after the first, so that readers do not fail every compare-and-swap of a slow creator.
@@ -80,7 +82,26 @@ impl TenantBucket {
 
 /// Like `list_registered_tenants`, without the names whose creation is unfinished. It settles those.
 pub async fn list_existing_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
-    let mut tenants = list_registered_tenants(store).await?;
+    Ok(list_tenant_page(store, None, usize::MAX).await?.names)
+}
+
+/// A part of the list of tenants.
+pub struct TenantPage {
+    pub names: Vec<TenantName>,
+    /// The last name that this page covers, unless it is the last page.
+    pub end: Option<TenantName>,
+}
+
+/// Like `list_existing_tenants`, for at most `limit` names after `after`.
+pub async fn list_tenant_page(
+    store: &Store,
+    after: Option<&TenantName>,
+    limit: usize,
+) -> Result<TenantPage, StorageError> {
+    let mut tenants = list_registered_page(store, after, limit.saturating_add(1)).await?;
+    let is_last_page = tenants.len() <= limit;
+    tenants.truncate(limit);
+    let end = tenants.last().filter(|_| !is_last_page).cloned();
     // A creation requests a sweep before it registers the name, and until it has activated it.
     let mut candidates = list_deleted_tenants(store).await?;
     let registered = BTreeSet::from_iter(&tenants);
@@ -100,5 +121,8 @@ pub async fn list_existing_tenants(store: &Store) -> Result<Vec<TenantName>, Sto
     .await?;
     let absent = BTreeSet::from_iter(absent.into_iter().flatten());
     tenants.retain(|name| !absent.contains(name));
-    Ok(tenants)
+    Ok(TenantPage {
+        names: tenants,
+        end,
+    })
 }

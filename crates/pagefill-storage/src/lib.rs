@@ -39,7 +39,7 @@ mod usage;
 mod verification;
 mod writeback;
 
-pub use activation_fence::list_existing_tenants;
+pub use activation_fence::{TenantPage, list_existing_tenants, list_tenant_page};
 pub use bucket::{TenantBucket, list_deleted_tenants, read_object};
 pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};

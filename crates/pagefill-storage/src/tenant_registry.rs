@@ -26,12 +26,29 @@ fn parse_entry_key(key: &str) -> Option<(TenantName, Epoch)> {
 
 /// Lists the tenants that were created and not deleted.
 pub async fn list_registered_tenants(store: &Store) -> Result<Vec<TenantName>, StorageError> {
-    let entries = store.list(REGISTRY_PREFIX, Priority::Commit).await?;
-    let mut tenants: Vec<_> = (entries.iter())
-        .filter_map(|entry| Some(parse_entry_key(&entry.key)?.0))
-        .collect();
-    // A comma sorts before every character of a name, so the entries of one name are adjacent.
-    tenants.dedup();
+    list_registered_page(store, None, usize::MAX).await
+}
+
+/// Like `list_registered_tenants`, for the first `limit` names after `after`.
+pub(crate) async fn list_registered_page(
+    store: &Store,
+    after: Option<&TenantName>,
+    limit: usize,
+) -> Result<Vec<TenantName>, StorageError> {
+    let start_key = after.map(|name| format_entry_key(name, Epoch::ZERO));
+    let mut pages = store.list_pages(REGISTRY_PREFIX, start_key.as_deref(), Priority::Commit);
+    let mut tenants = Vec::new();
+    while tenants.len() < limit
+        && let Some(page) = pages.try_next().await?
+    {
+        for (name, _) in page.iter().filter_map(|entry| parse_entry_key(&entry.key)) {
+            // A comma sorts before every character of a name, so the entries of one name are adjacent.
+            if tenants.last().or(after) != Some(&name) {
+                tenants.push(name);
+            }
+        }
+    }
+    tenants.truncate(limit);
     Ok(tenants)
 }
 

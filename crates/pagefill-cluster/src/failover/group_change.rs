@@ -23,7 +23,7 @@ use crate::{
         GroupPeers, Liveness,
         domains::{find_shared_domain, is_same_rack},
     },
-    process::Process,
+    process::{Process, repair_budget::BackgroundPermit},
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
         replica::Replica,
@@ -235,11 +235,36 @@ impl GroupChanges {
         (kept, reason)
     }
 
+    /// Returns at once for a planned change, and as soon as a request waits for a group without a majority.
+    async fn wait_for_repair_budget(
+        &self,
+        owner: &Owner,
+        replica: &Replica,
+        mut reason: Option<ReconfigurationReason>,
+    ) -> BackgroundPermit {
+        let wait_for_urgency = async {
+            while match reason {
+                Some(ReconfigurationReason::Planned) => false,
+                Some(ReconfigurationReason::NoMajority) => !owner.has_waiting_request(replica),
+                _ => true,
+            } {
+                let check_due = owner.group_check_due.notified();
+                _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
+                (_, reason) = self.inspect_group(owner, replica, &replica.get_peers());
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_urgency => None,
+            permit = self.process.repair_budget.admit_background_work() => permit,
+        }
+    }
+
     pub async fn run_group_changes(self: Arc<Self>, owner: Arc<Owner>, replica: Arc<Replica>) {
         let (mut epoch, mut reason_start) = (None, None);
         let (mut fence_record_due_at, mut improve_at) = (Instant::now(), Instant::now());
         let mut members = self.registry.members.subscribe();
-        let mut writable_at: Option<Instant> = None;
+        let (mut writable_at, mut permit) = (None::<Instant>, None);
         loop {
             if epoch.replace(owner.get_epoch()) != epoch {
                 self.router
@@ -266,10 +291,7 @@ impl GroupChanges {
             reason_start = reason.and(
                 reason_start.or_else(|| Some((Instant::now(), self.registry.draw_spread_delay()))),
             );
-            let durable_txid = *owner.durable_txid.borrow();
-            let has_waiting_request = replica.driver.has_undecided_read()
-                || owner.has_waiting_writer()
-                || owner.commits.lock().get_age_after(durable_txid).is_some();
+            let has_waiting_request = owner.has_waiting_request(&replica);
             let is_due = reason
                 .zip(reason_start)
                 .is_some_and(|(reason, (since, spread))| match reason {
@@ -323,6 +345,15 @@ impl GroupChanges {
             } else {
                 None
             };
+            if peers.is_some() && permit.is_none() {
+                let queued_at = Instant::now();
+                permit = Some(self.wait_for_repair_budget(&owner, &replica, reason).await);
+                // The choice of peers is out of date.
+                if queued_at.elapsed() > CHECK_INTERVAL {
+                    improve_at = Instant::now();
+                    continue;
+                }
+            }
             // A replicated group works without the store, and its seal would stop it until the store
             // returns. The peer may have recovered by then.
             if peers.is_some()
@@ -341,6 +372,7 @@ impl GroupChanges {
                 owner.change_group(&replica, ownership, None).await;
                 sleep(CHECK_INTERVAL / 10).await;
             }
+            permit = None;
             let check_due = owner.group_check_due.notified();
             if reason.is_some() || has_unfenced_groups || owner.standby_feed.is_move_planned() {
                 _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
@@ -366,6 +398,13 @@ impl GroupChanges {
 }
 
 impl Owner {
+    fn has_waiting_request(&self, replica: &Replica) -> bool {
+        let durable_txid = *self.durable_txid.borrow();
+        replica.driver.has_undecided_read()
+            || self.has_waiting_writer()
+            || self.commits.lock().get_age_after(durable_txid).is_some()
+    }
+
     /// Returns whether the seal that names `ownership` has won.
     async fn change_group(
         &self,

@@ -128,6 +128,7 @@ impl Handovers {
 
     /// Transfers the tenant, with its commits in flight, if another server can store them and this one cannot.
     async fn transfer_ownership(self: Arc<Self>, replica: Arc<Replica>) {
+        let _permit = self.process.repair_budget.admit_background_work().await;
         let epoch = replica.log.get_position().epoch;
         let mut successor = None;
         if !self.process.is_store_unreachable() {

@@ -65,6 +65,7 @@ impl IdleClosure {
         if !self.is_idle(replica, owner) {
             return Ok(());
         }
+        let _permit = self.process.repair_budget.admit_background_work().await;
         let peers = replica.get_peers();
         {
             self.handovers.wait_for_store(owner, replica).await?;

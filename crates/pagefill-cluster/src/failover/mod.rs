@@ -3,7 +3,6 @@
 pub(crate) mod group_change;
 pub(crate) mod handover;
 pub(crate) mod idle_closure;
-mod open_limit;
 pub(crate) mod owner_lookup;
 pub(crate) mod store_access;
 pub(crate) mod successor_requests;

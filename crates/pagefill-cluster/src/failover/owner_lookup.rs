@@ -19,11 +19,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::{
     error::{ErrorKind, RequestError},
     execution::admission::Admission,
-    failover::{
-        open_limit::{OpenAdmission, OpenLimit},
-        takeover::{SEAL_TIMEOUT, TakeoverCause, Takeovers},
-    },
+    failover::takeover::{SEAL_TIMEOUT, TakeoverCause, Takeovers},
     message::{Reply, route::Route, workload::PipelineRequests},
+    process::{Process, repair_budget::OpenAdmission},
     replication::{Replication, replica::Replica, replica_table::ReplicaTable},
     routing::rounds::MAX_ROUTING_TIMEOUT,
 };
@@ -84,12 +82,11 @@ type RunningLookups = SingleFlight<bool, Result<Route, RequestError>>;
 /// Answers routers' requests for a live owner.
 #[derive(new)]
 pub(crate) struct OwnerLookups {
+    process: Arc<Process>,
     replicas: Arc<ReplicaTable>,
     replication: Arc<Replication>,
     admission: Arc<Admission>,
     takeovers: Arc<Takeovers>,
-    #[new(default)]
-    open_limit: OpenLimit,
 }
 
 impl OwnerLookups {
@@ -156,7 +153,11 @@ impl OwnerLookups {
         }
         let (owner_lookups, name) = (self.clone(), tenant.clone());
         let is_open = move || owner_lookups.replicas.find_replica(&name).is_some();
-        let admission = self.open_limit.wait_for_admission(tenant, is_open).await?;
+        let admission = self
+            .process
+            .repair_budget
+            .admit_open(tenant, is_open)
+            .await?;
         Ok(Some(admission))
     }
 }

@@ -101,6 +101,8 @@ impl SuccessorRequests {
                     if !role.has_unstored_entries {
                         sleep(successor_requests.registry.draw_spread_delay()).await;
                     }
+                    let budget = &successor_requests.process.repair_budget;
+                    let permit = budget.admit_background_work().await;
                     if successor_requests
                         .replication
                         .get_driver(&tenant)
@@ -112,6 +114,7 @@ impl SuccessorRequests {
                             .replication
                             .request_successor(&tenant, role.epoch)
                             .await;
+                        drop(permit);
                         sleep(RETRY_DELAY).await;
                     }
                 };

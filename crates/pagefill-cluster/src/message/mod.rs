@@ -9,7 +9,10 @@ mod version3;
 pub(crate) mod wire;
 pub(crate) mod workload;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use pagefill_format::{
@@ -167,6 +170,8 @@ pub(crate) enum TenantRequest {
     ProbeLayerWrite,
 }
 
+pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Asks for a request to be passed to a server that the sender cannot reach.
@@ -183,6 +188,8 @@ pub(crate) enum Request {
     ProbeRead,
     /// Only `0fdca77` sends this, and it is refused.
     RelayListOwnedTenants(NodeIdentity),
+    /// Like `ListOwnedTenants`, for a range of names.
+    ListOwnedRange(NameRange),
 }
 
 impl Request {

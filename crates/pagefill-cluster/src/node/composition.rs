@@ -101,7 +101,8 @@ impl Node {
                 process, registry, peers, replicas, replication);
             let group_changes = create!(GroupChanges:
                 process, registry, peers, replicas, router, selector, store_access);
-            let owner_lookups = create!(OwnerLookups: replicas, replication, admission, takeovers);
+            let owner_lookups =
+                create!(OwnerLookups: process, replicas, replication, admission, takeovers);
             let standby_updates = create!(StandbyUpdates: process, registry, peers, handovers);
             let follower = create!(Follower:
                 process, registry, peers, replicas, routes, replication, balancer, takeovers);

@@ -55,7 +55,10 @@ impl Node {
             Request::ProbeRead => return Ok(self.store_access.answer_read_probe().await),
             Request::ListRoutes => return Ok(Reply::Routes(self.replicas.list_owned_routes())),
             Request::ListOwnedTenants => {
-                return Ok(Reply::Tenants(self.status.list_owned_tenants().await));
+                return Ok(Reply::Tenants(self.status.list_owned_tenants(..).await));
+            }
+            Request::ListOwnedRange(range) => {
+                return Ok(Reply::Tenants(self.status.list_owned_tenants(range).await));
             }
             Request::RelayListOwnedTenants(_) => return Ok(Reply::Refused),
             Request::Tenant(tenant, request) => {

@@ -2,6 +2,7 @@
 
 mod bucket_lease;
 pub(crate) mod data_directory;
+pub(crate) mod repair_budget;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -11,8 +12,10 @@ use tokio::{sync::SetOnce, task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    error::StartError, options::NodeOptions, placement::domains::format_location,
-    process::bucket_lease::BucketLease,
+    error::StartError,
+    options::NodeOptions,
+    placement::domains::format_location,
+    process::{bucket_lease::BucketLease, repair_budget::RepairBudget},
 };
 
 pub(crate) struct Process {
@@ -20,6 +23,7 @@ pub(crate) struct Process {
     pub options: NodeOptions,
     pub store: Store,
     pub bucket_lease: BucketLease,
+    pub repair_budget: RepairBudget,
     pub started_at: Instant,
     pub joined: CancellationToken,
     pub draining: CancellationToken,
@@ -40,6 +44,7 @@ impl Process {
             options,
             bucket_lease: BucketLease::new(&store)?,
             store,
+            repair_budget: RepairBudget::default(),
             started_at: Instant::now(),
             joined: CancellationToken::new(),
             draining: CancellationToken::new(),

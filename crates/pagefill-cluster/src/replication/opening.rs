@@ -33,6 +33,11 @@ impl Replication {
             Some(replica) => return Ok(replica),
             None => {}
         }
+        // Only an urgent open has a client waiting.
+        let _permit = match priority {
+            Priority::Urgent => None,
+            _ => self.process.repair_budget.admit_background_work().await,
+        };
         let arrived_at = Instant::now();
         let mut last_failure = self.replicas.lock_directory(tenant).await;
         if let Some(replica) = self.replicas.find_replica(tenant) {

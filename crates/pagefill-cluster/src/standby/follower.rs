@@ -237,11 +237,10 @@ impl Follower {
                     .then_some(TakeoverCause::Demand { has_request: false }),
             };
             let result = match cause.filter(|_| result.is_ok() && self.process.is_ready()) {
-                Some(cause) => self
-                    .takeovers
-                    .acquire_ownership(&replica, cause)
-                    .await
-                    .map(drop),
+                Some(cause) => {
+                    let _permit = self.process.repair_budget.admit_background_work().await;
+                    (self.takeovers.acquire_ownership(&replica, cause).await).map(drop)
+                }
                 None => result,
             };
             match result {

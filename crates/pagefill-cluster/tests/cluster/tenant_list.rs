@@ -77,3 +77,37 @@ async fn owner_without_group_confirms_its_list_on_a_slow_store() {
     let expected = json!([["app", "complete", "0", "bucket"]]);
     assert_eq!(list_entries(cluster.get_node(0)).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn pages_cover_every_tenant_once() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let node = cluster.get_node(0);
+    for name in ["a", "a-b", "a0", "b", "c", "d"] {
+        let tenant = name.parse().unwrap();
+        node.tenants.create_tenant(&tenant).await.unwrap();
+        if name != "c" {
+            execute_sql(node, &tenant, "CREATE TABLE item (body)")
+                .await
+                .unwrap();
+        }
+    }
+    // A name that is used again has another form of key.
+    let tenant = "a".parse().unwrap();
+    node.tenants.delete_tenant(&tenant).await.unwrap();
+    node.tenants.create_tenant(&tenant).await.unwrap();
+    let summarize_entries = |entries: Vec<TenantListEntry>| {
+        let entries = entries.iter().map(|entry| json!(entry));
+        Vec::from_iter(entries.map(|entry| json!([entry["name"], entry["owner"]])))
+    };
+    let expected = summarize_entries(node.status.list_tenants().await.unwrap());
+    assert_eq!(expected.len(), 7);
+    for limit in [1, 2, 7, 8] {
+        let (mut pages, mut after) = (Vec::new(), None);
+        while pages.is_empty() || after.is_some() {
+            let entries;
+            (entries, after) = node.status.list_tenant_page(after, limit).await.unwrap();
+            pages.push(summarize_entries(entries));
+        }
+        assert_eq!(pages, Vec::from_iter(expected.chunks(limit)), "{limit}");
+    }
+}

@@ -1,8 +1,9 @@
 //! The admin API's endpoints that create, inspect, configure and delete tenants.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header::LINK};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -49,8 +50,20 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         )
 }
 
-async fn list_tenants(request: AdminRequest) -> Result<Response, ApiError> {
-    Ok(encode_large_json(request.node.status.list_tenants().await?).await)
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListParameters {
+    after: Option<TenantName>,
+    limit: Option<NonZeroUsize>,
+}
+
+async fn list_tenants(
+    AdminRequest { node, query, .. }: AdminRequest<NoFields, ListParameters>,
+) -> Result<Response, ApiError> {
+    let limit = query.limit.map_or(usize::MAX, NonZeroUsize::get);
+    let (entries, end) = node.status.list_tenant_page(query.after, limit).await?;
+    let link = end.map(|end| [(LINK, format!(r#"<?after={end}&limit={limit}>; rel="next""#))]);
+    Ok((link, encode_large_json(entries).await).into_response())
 }
 
 #[derive(Deserialize)]
