@@ -54,6 +54,7 @@ pub use message::{
 pub use node::Node;
 pub use options::{Mechanism, NodeOptions, resolve_address};
 pub use placement::Liveness;
+pub use routing::client_routes::ClientRoutes;
 pub use transport::{
     CallError, Lane, Transport,
     socket::bind_listener,

@@ -41,6 +41,10 @@ pub struct NodeOptions {
     #[arg(long, env = "PAGEFILL_ADVERTISE", value_name = "ADDR")]
     pub advertise: Option<String>,
 
+    /// URL at which clients reach --listen directly [default: its address, or for a wildcard the host of --advertise]
+    #[arg(long, env = "PAGEFILL_ADVERTISE_URL", value_name = "URL", value_parser = parse_client_url)]
+    pub advertise_url: Option<String>,
+
     /// Directory for local database files, which are a cache of the bucket
     #[arg(long, env = "PAGEFILL_DATA_DIR", value_name = "DIR")]
     pub data_dir: PathBuf,
@@ -188,6 +192,17 @@ pub fn resolve_address(text: &str) -> Result<SocketAddr, String> {
     addresses
         .next()
         .ok_or_else(|| "the host has no address".to_owned())
+}
+
+/// The URL is part of an object key and of an HTTP header.
+fn parse_client_url(text: &str) -> Result<String, String> {
+    let url = text.trim().trim_end_matches('/');
+    let is_valid = url.split_once("://").is_some_and(|(scheme, authority)| {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._:[]".contains(&byte);
+        ["http", "https"].contains(&scheme) && authority.len() <= 260 && authority.bytes().all(is_allowed)
+    });
+    (is_valid.then(|| url.to_owned()))
+        .ok_or_else(|| "expected http://HOST[:PORT] or https://HOST[:PORT]".to_owned())
 }
 
 fn parse_label(text: &str) -> Result<String, &'static str> {

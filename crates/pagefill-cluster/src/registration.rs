@@ -58,6 +58,7 @@ impl Registration {
             identity: self.process.identity.clone(),
             versions: self.process.options.versions,
             cluster_name: Some(self.registry.cluster_name.clone()),
+            client_url: self.process.options.advertise_url.clone(),
         };
         record.format_key()
     }

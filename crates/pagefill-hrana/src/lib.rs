@@ -7,6 +7,7 @@ pub mod lexer;
 pub mod pragma;
 mod protocol;
 mod result_code;
+pub mod route;
 mod sql_text;
 #[cfg(feature = "rusqlite")]
 mod sqlite;

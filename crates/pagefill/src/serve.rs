@@ -140,7 +140,7 @@ impl SecurityOptions {
 }
 
 impl ServeArgs {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
         // With a handler, a write past the limit on file size fails as on a full disk, and does not end the process.
         drop(signal(SignalKind::from_raw(
             rustix::process::Signal::XFSZ.as_raw(),
@@ -150,6 +150,9 @@ impl ServeArgs {
             .security
             .load_credentials(self.listen, self.node.peer_listen)?;
         let listener = self.security.bind_listener(self.listen)?;
+        if self.node.advertise_url.is_none() {
+            self.node.advertise_url = derive_client_url(&listener.get_url()?, self.listen, &self.node);
+        }
         pagefill_sql::set_temporary_size_limit(self.node.limits.max_temporary_size);
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
         let metrics = install_metrics_recorder()?;
@@ -189,6 +192,20 @@ impl ServeArgs {
         tracing::info!("shut down");
         eviction.map_or(Ok(()), |cause| Err(cause.into()))
     }
+}
+
+/// Returns `listener_url`, with the host that peers use in place of a wildcard address.
+fn derive_client_url(listener_url: &str, listen: SocketAddr, node: &NodeOptions) -> Option<String> {
+    if !listen.ip().is_unspecified() {
+        return Some(listener_url.to_owned());
+    }
+    let peer_address = (node.advertise.clone()).unwrap_or_else(|| node.peer_listen.to_string());
+    let host = match peer_address.rsplit_once(':') {
+        Some((host, port)) if port.parse::<u16>().is_ok() => host,
+        _ => &peer_address,
+    };
+    let ((scheme, _), (_, port)) = (listener_url.split_once("://")?, listener_url.rsplit_once(':')?);
+    Some(format!("{scheme}://{host}:{port}"))
 }
 
 async fn reload_keys_on_hangup(mut hangups: Signal, node: Arc<Node>) {

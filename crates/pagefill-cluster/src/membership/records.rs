@@ -53,14 +53,17 @@ pub(crate) struct MemberRecord {
     /// It follows the first checksum, with one of its own. Servers of version 3 have none.
     #[serde(skip)]
     pub cluster_name: Option<String>,
+    /// The base URL for clients. It follows `cluster_name` in the same way.
+    #[serde(skip)]
+    pub client_url: Option<String>,
 }
 
 impl MemberRecord {
     pub fn format_key(&self) -> String {
         let mut bytes = Vec::new();
         append_checked(&mut bytes, self);
-        if let Some(cluster_name) = &self.cluster_name {
-            append_checked(&mut bytes, cluster_name);
+        for field in [&self.cluster_name, &self.client_url].into_iter().flatten() {
+            append_checked(&mut bytes, field);
         }
         let encoded = BASE64_URL_SAFE_NO_PAD.encode(bytes);
         let prefix = format_record_prefix(self.identity.incarnation);
@@ -78,11 +81,15 @@ impl MemberRecord {
                 identity: postcard::from_bytes(&bytes).ok()?,
                 versions: VersionRange::UNNEGOTIATED,
                 cluster_name: None,
+                client_url: None,
             }),
             "2" => {
-                let (mut record, rest) = take_checked::<Self>(&bytes)?;
-                if !rest.is_empty() {
-                    record.cluster_name = Some(take_checked(rest)?.0);
+                let (mut record, mut rest) = take_checked::<Self>(&bytes)?;
+                for field in [&mut record.cluster_name, &mut record.client_url] {
+                    if !rest.is_empty() {
+                        let (value, remainder) = take_checked(rest)?;
+                        (*field, rest) = (Some(value), remainder);
+                    }
                 }
                 Some(record)
             }
@@ -139,6 +146,12 @@ impl Membership {
     pub fn has_node_id(&self, node_id: &str) -> bool {
         self.iter_own_records()
             .any(|record| record.identity.id == node_id)
+    }
+
+    pub fn find_client_url(&self, member: u64) -> Option<&str> {
+        let mut records = self.iter_own_records();
+        let record = records.find(|record| record.identity.incarnation == member)?;
+        record.client_url.as_deref()
     }
 
     /// Iterates over the listed records of this cluster.
@@ -244,6 +257,7 @@ mod tests {
                 identity,
                 versions,
                 cluster_name,
+                client_url: Some("http://h:2".to_owned()),
             }
             .format_key();
             (key.clone(), MemberRecord::parse_key(&key).unwrap())
@@ -264,6 +278,7 @@ mod tests {
                 identity,
                 versions,
                 cluster_name: None,
+                client_url: None,
             };
             assert_eq!(MemberRecord::parse_key(key), Some(expected), "{key}");
         }

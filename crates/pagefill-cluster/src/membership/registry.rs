@@ -240,6 +240,12 @@ impl Registry {
         }
     }
 
+    /// Returns the base URL at which `member` serves clients, if it advertises one.
+    pub fn find_client_url(&self, member: &NodeIdentity) -> Option<String> {
+        let membership = self.membership.lock();
+        (membership.find_client_url(member.incarnation)).map(str::to_owned)
+    }
+
     pub fn get_members(&self) -> Arc<[NodeIdentity]> {
         self.members.borrow().clone()
     }

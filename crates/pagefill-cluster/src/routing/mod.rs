@@ -2,6 +2,7 @@
 
 mod attempts;
 mod candidates;
+pub(crate) mod client_routes;
 mod crash_limit;
 pub(crate) mod rounds;
 mod router;

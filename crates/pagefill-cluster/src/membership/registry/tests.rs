@@ -106,6 +106,7 @@ async fn flipped_bit_neither_changes_nor_hides_a_member() {
         identity: expected[0].clone(),
         versions: Default::default(),
         cluster_name: Some("c".to_owned()),
+        client_url: None,
     };
     for key in [&record.format_key(), KEY_WITHOUT_CHECKSUM] {
         let (objects, store) = create_store(&[key]).await;
