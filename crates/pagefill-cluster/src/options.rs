@@ -199,7 +199,9 @@ fn parse_client_url(text: &str) -> Result<String, String> {
     let url = text.trim().trim_end_matches('/');
     let is_valid = url.split_once("://").is_some_and(|(scheme, authority)| {
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._:[]".contains(&byte);
-        ["http", "https"].contains(&scheme) && authority.len() <= 260 && authority.bytes().all(is_allowed)
+        ["http", "https"].contains(&scheme)
+            && authority.len() <= 260
+            && authority.bytes().all(is_allowed)
     });
     (is_valid.then(|| url.to_owned()))
         .ok_or_else(|| "expected http://HOST[:PORT] or https://HOST[:PORT]".to_owned())

@@ -74,7 +74,8 @@ impl Route {
 impl fmt::Display for Route {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.tag.fmt(formatter)?;
-        (self.members.iter()).try_for_each(|member| write!(formatter, " {:x}={}", member.id, member.url))
+        (self.members.iter())
+            .try_for_each(|member| write!(formatter, " {:x}={}", member.id, member.url))
     }
 }
 

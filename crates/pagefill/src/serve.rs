@@ -151,7 +151,8 @@ impl ServeArgs {
             .load_credentials(self.listen, self.node.peer_listen)?;
         let listener = self.security.bind_listener(self.listen)?;
         if self.node.advertise_url.is_none() {
-            self.node.advertise_url = derive_client_url(&listener.get_url()?, self.listen, &self.node);
+            self.node.advertise_url =
+                derive_client_url(&listener.get_url()?, self.listen, &self.node);
         }
         pagefill_sql::set_temporary_size_limit(self.node.limits.max_temporary_size);
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
@@ -204,7 +205,10 @@ fn derive_client_url(listener_url: &str, listen: SocketAddr, node: &NodeOptions)
         Some((host, port)) if port.parse::<u16>().is_ok() => host,
         _ => &peer_address,
     };
-    let ((scheme, _), (_, port)) = (listener_url.split_once("://")?, listener_url.rsplit_once(':')?);
+    let ((scheme, _), (_, port)) = (
+        listener_url.split_once("://")?,
+        listener_url.rsplit_once(':')?,
+    );
     Some(format!("{scheme}://{host}:{port}"))
 }
 

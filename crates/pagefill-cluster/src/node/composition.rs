@@ -34,7 +34,7 @@ use crate::{
         Replication, TenantTasks, lease_renewal::LeaseRenewal, owner::Owner, replica::Replica,
         replica_table::ReplicaTable,
     },
-    routing::{Router, routes::RouteTable},
+    routing::{Router, client_routes::ClientRoutes, routes::RouteTable},
     standby::{Follower, updates::StandbyUpdates},
     transport::Transport,
 };
@@ -47,6 +47,10 @@ macro_rules! create {
 }
 
 impl Node {
+    pub fn create_client_routes(&self) -> ClientRoutes {
+        ClientRoutes::new(self.router.clone())
+    }
+
     pub(super) fn compose(
         store: Store,
         mut options: NodeOptions,

@@ -28,7 +28,8 @@ impl ClientRoutes {
             cluster_id: self.cluster_id,
             epoch: route.position.epoch.get(),
             // Incarnations are random.
-            group_hash: (group.clone()).fold(0, |hash, member| hash.rotate_left(7) ^ member.incarnation),
+            group_hash: (group.clone())
+                .fold(0, |hash, member| hash.rotate_left(7) ^ member.incarnation),
         };
         let members = group.filter_map(|member| {
             let base_url = self.router.registry.find_client_url(member)?;
