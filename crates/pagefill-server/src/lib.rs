@@ -5,6 +5,7 @@ mod auth;
 mod backend;
 mod buffer_budget;
 mod client_socket;
+mod direct;
 mod error;
 mod http_drain;
 mod key;

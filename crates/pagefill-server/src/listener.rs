@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
+use axum::body::Body;
+use futures::FutureExt;
+use futures::future::Either;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use pagefill_cluster::bind_listener;
 use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -28,6 +31,7 @@ use tower::ServiceExt;
 
 use crate::AppState;
 use crate::client_socket::{ClientSocket, ReadLimit};
+use crate::direct::DirectRoute;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -108,7 +112,7 @@ impl Listener {
                 false => &state.http_drain.started,
             };
             let (tls, shutdown) = (self.tls.clone(), shutdown.clone());
-            let connection = serve_connection(stream, tls, router.clone(), shutdown);
+            let connection = serve_connection(stream, tls, router.clone(), state.clone(), shutdown);
             state.tasks.spawn(async {
                 if let Err(error) = connection.await {
                     tracing::debug!(error = format!("{error:#}"), "client connection failed");
@@ -166,34 +170,42 @@ async fn serve_connection(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
     router: Router,
+    state: AppState,
     shutdown: CancellationToken,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     match tls {
         Some(tls) => {
             let stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
-            serve_http(stream, router, shutdown).await
+            serve_http(stream, router, state, shutdown).await
         }
-        None => serve_http(stream, router, shutdown).await,
+        None => serve_http(stream, router, state, shutdown).await,
     }
 }
 
 pub(crate) async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    state: AppState,
     shutdown: CancellationToken,
 ) -> Result<()> {
     let read_limit = ReadLimit::default();
     let socket = ClientSocket::new(stream, read_limit.clone(), IDLE_TIMEOUT);
-    let service = router.map_request(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(read_limit.clone());
-        request
+    let service = service_fn(|request: Request<Incoming>| {
+        let mut request = request.map(Body::new);
+        match DirectRoute::match_request(&state, &request) {
+            Some(route) => Either::Left(route.serve_request(&state, request).map(Ok)),
+            None => {
+                request.extensions_mut().insert(read_limit.clone());
+                Either::Right(router.clone().oneshot(request))
+            }
+        }
     });
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
-            .serve_connection(TokioIo::new(socket), TowerToHyperService::new(service))
+            .serve_connection(TokioIo::new(socket), service)
             .with_upgrades()
     );
     let shutdown_delay = async {
@@ -201,6 +213,7 @@ pub(crate) async fn serve_http(
         sleep(SHUTDOWN_DELAY).await;
     };
     tokio::select! {
+        biased;
         result = connection.as_mut() => return Ok(result?),
         () = shutdown_delay => connection.as_mut().graceful_shutdown(),
     }

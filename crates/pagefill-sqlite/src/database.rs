@@ -137,7 +137,8 @@ pub struct Database {
 }
 
 pub struct Connection {
-    pub session: Session,
+    /// Boxed, as futures hold and move many copies of a `Connection`.
+    pub session: Box<Session>,
     file: Arc<Mutex<LiveFile>>,
 }
 
@@ -254,6 +255,7 @@ impl Database {
                 let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
                 session.set_data_version_source(Box::new(get_version));
                 session.set_schema_source(file.clone());
+                let session = Box::new(session);
                 Ok(Connection { session, file })
             }
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {

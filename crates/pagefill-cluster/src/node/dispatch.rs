@@ -10,13 +10,13 @@ use pagefill_volume::Volume;
 use tokio::{task::JoinHandle, time::Instant};
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::RequestError,
     execution::metering::is_spool_read,
     message::{
         Reply, Request, TenantRequest,
         wire::{Message, Response},
     },
-    node::Node,
+    node::{Node, local_read::report_panic},
     peers::{
         inbound::{Dispatcher, RequestContext},
         request_lease::LeaseGrantor,
@@ -79,16 +79,7 @@ impl Node {
             TenantRequest::Read {
                 pipeline,
                 known_route,
-            } => {
-                let is_spool_read = is_spool_read(&pipeline);
-                let read = self.replication.run_with_store(self.executor.handle_read(
-                    tenant,
-                    pipeline,
-                    known_route,
-                ));
-                self.meter
-                    .record_request(tenant, arrived_at, is_spool_read, read.await)?
-            }
+            } => self.answer_read(tenant, pipeline, known_route).await?,
             TenantRequest::Execute { pipeline, attempt } => {
                 let is_spool_read = is_spool_read(&pipeline);
                 let result = self
@@ -224,12 +215,8 @@ impl Dispatcher for Node {
             let result = AssertUnwindSafe(self.handle_request(request, context))
                 .catch_unwind()
                 .await;
-            let report_panic = |_| {
-                Err(ErrorKind::OutcomeUnknown
-                    .with_message("the server failed while it ran the request"))
-            };
             result
-                .unwrap_or_else(report_panic)
+                .unwrap_or_else(|_| Err(report_panic()))
                 .unwrap_or_else(Reply::Failed)
         })
     }

@@ -2,6 +2,7 @@
 
 mod composition;
 mod dispatch;
+mod local_read;
 
 use std::{sync::Arc, time::Duration};
 
@@ -231,7 +232,15 @@ impl Node {
         pipeline: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
-        self.router.execute_parsed(tenant, pipeline, grant).await
+        match self.try_local_read(tenant, pipeline, grant).await? {
+            Some(body) => Ok(body),
+            None => {
+                self.router
+                    .execute_parsed(tenant, pipeline, grant)
+                    .boxed()
+                    .await
+            }
+        }
     }
 
     /// Answers a message from another server's `Transport::call`.

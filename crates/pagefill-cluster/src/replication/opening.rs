@@ -49,7 +49,7 @@ impl Replication {
             return Err(failure.error.clone());
         }
         let started_at = Instant::now();
-        let result = self.create_replica(tenant, priority).await;
+        let result = Box::pin(self.create_replica(tenant, priority)).await;
         *last_failure = result.clone().err().map(|error| FailedOpen {
             error,
             started_at,

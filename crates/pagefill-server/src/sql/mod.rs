@@ -14,7 +14,7 @@ use axum::Router;
 use axum::routing::{get, post};
 
 pub(crate) use self::buffered_backend::BufferedBackend;
-pub(crate) use self::http::RefusalLog;
+pub(crate) use self::http::{RefusalLog, answer_pipeline_request};
 use crate::AppState;
 
 /// The limit on an HTTP request body and on a WebSocket message.

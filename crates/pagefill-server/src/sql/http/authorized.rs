@@ -28,15 +28,21 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<AppState> for Authorized<
     type Rejection = Response;
 
     async fn from_request(request: Request, state: &AppState) -> Result<Self, Response> {
-        let result = Self::read_request(request, state).await;
+        let (mut parts, body) = request.into_parts();
+        let tenant = Tenant::from_request_parts(&mut parts, state).await;
+        let Tenant(tenant) = tenant.map_err(IntoResponse::into_response)?;
+        let result = Self::read_request(state, tenant, Request::from_parts(parts, body)).await;
         result.map_err(|error| Err::<(), _>(error).into_response())
     }
 }
 
 impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
-    async fn read_request(request: Request, state: &AppState) -> Result<Self, ErrorResponse> {
-        let (mut parts, body) = request.into_parts();
-        let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
+    pub async fn read_request(
+        state: &AppState,
+        tenant: TenantName,
+        request: Request,
+    ) -> Result<Self, ErrorResponse> {
+        let (parts, body) = request.into_parts();
         let authorize =
             || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
         authorize()?;

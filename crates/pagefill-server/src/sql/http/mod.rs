@@ -9,11 +9,12 @@ mod refused_drivers;
 mod v1;
 
 use axum::Router;
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::Response;
 use axum::routing::{any, get, post};
 use bytes::Bytes;
 
+pub(crate) use self::pipeline::answer_pipeline_request;
 pub(crate) use self::refusal_log::RefusalLog;
 use crate::{ApiError, AppState};
 
@@ -41,5 +42,8 @@ pub(super) async fn reject_protobuf() -> ApiError {
 }
 
 fn create_json_response(json: Bytes) -> Response {
-    ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+    let mut response = Response::new(json.into());
+    let content_type = const { HeaderValue::from_static("application/json") };
+    (response.headers_mut()).insert(header::CONTENT_TYPE, content_type);
+    response
 }

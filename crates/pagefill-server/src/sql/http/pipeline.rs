@@ -1,8 +1,9 @@
 //! Pipelines of Hrana 2 and 3.
 
-use axum::extract::State;
-use axum::response::Response;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, PipelineResponse, StreamRequest, StreamResult};
 use pagefill_sql::{ClientProfile, find_discarded_state};
 
@@ -12,10 +13,30 @@ use super::expired_stream::{answer_expired_rollback, report_stream_error};
 use crate::buffer_budget::attach_reservation;
 use crate::sql::buffered_backend::find_baton;
 use crate::sql::stream::report_invalid_response;
+use crate::sql::tenant::Tenant;
 use crate::{ApiError, AppState};
 
 pub(super) async fn serve_pipeline(
     State(state): State<AppState>,
+    Tenant(tenant): Tenant,
+    request: Request,
+) -> Response {
+    answer_pipeline_request(&state, tenant, request).await
+}
+
+pub(crate) async fn answer_pipeline_request(
+    state: &AppState,
+    tenant: TenantName,
+    request: Request,
+) -> Response {
+    match Authorized::read_request(state, tenant, request).await {
+        Ok(request) => execute_pipeline(state, request).await.into_response(),
+        Err(error) => Err::<(), _>(error).into_response(),
+    }
+}
+
+async fn execute_pipeline(
+    state: &AppState,
     Authorized {
         tenant,
         grant,

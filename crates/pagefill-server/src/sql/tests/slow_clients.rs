@@ -97,7 +97,12 @@ async fn connection_is_closed_when_its_client_stalls() {
         let request =
             format!("POST /t/acme/v3/pipeline HTTP/1.1\r\ncontent-length: {length}\r\n\r\n{body}");
         client.write_all(request.as_bytes()).await.unwrap();
-        let connection = serve_http(socket, server.build_router(), Default::default());
+        let connection = serve_http(
+            socket,
+            server.build_router(),
+            server.state.clone(),
+            Default::default(),
+        );
         let started_at = tokio::time::Instant::now();
         _ = tokio::time::timeout(IDLE_TIMEOUT.mul_f64(1.1), connection)
             .await

@@ -1,0 +1,64 @@
+//! Answers a read of a tenant that this server owns in the caller's task, without the router.
+
+use std::{panic::AssertUnwindSafe, pin::pin};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use pagefill_format::TenantName;
+use pagefill_sql::Intent;
+use tokio::time::Instant;
+
+use crate::{
+    error::{ErrorKind, RequestError},
+    execution::metering::is_spool_read,
+    message::{Pipeline, Reply, grant::Grant, route::Route, workload::ParsedPipeline},
+    node::Node,
+};
+
+impl Node {
+    /// Answers a `TenantRequest::Read`. The future may be dropped at any point.
+    pub(super) async fn answer_read(
+        &self,
+        tenant: &TenantName,
+        pipeline: Pipeline,
+        known_route: Option<Route>,
+    ) -> Result<Reply, RequestError> {
+        let (arrived_at, is_spool_read) = (Instant::now(), is_spool_read(&pipeline));
+        // Pinned here, as each future that took it by value would hold a copy.
+        let read = pin!(self.executor.handle_read(tenant, pipeline, known_route));
+        let result = self.replication.run_with_store(read).await;
+        (self.meter).record_request(tenant, arrived_at, is_spool_read, result)
+    }
+
+    /// Returns `None` if the request needs the router. A router never hedges a call to its own server,
+    /// so it would do the same.
+    pub(super) async fn try_local_read(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        grant: Grant,
+    ) -> Result<Option<Bytes>, RequestError> {
+        let baton = parsed.baton.unwrap_or_default();
+        if baton.stream.is_some()
+            || parsed.workload.intent != Intent::ReadOnly
+            || self.replicas.find_owner(tenant).is_none()
+        {
+            return Ok(None);
+        }
+        let pipeline = Pipeline {
+            requests: parsed.into(),
+            baton,
+            grant,
+        };
+        let read = self.answer_read(tenant, pipeline, None).boxed();
+        let result = AssertUnwindSafe(read).catch_unwind().await;
+        match result.map_err(|_| report_panic())?? {
+            Reply::Response { body, .. } => Ok(Some(body)),
+            _ => Ok(None),
+        }
+    }
+}
+
+pub(super) fn report_panic() -> RequestError {
+    ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
+}
