@@ -21,6 +21,11 @@ pub fn serialize_value(value: &impl Serialize, spare_byte_count: usize) -> Vec<u
     serialize().expect("serializing to memory cannot fail")
 }
 
+pub(crate) fn append_checksum(mut bytes: Vec<u8>) -> Bytes {
+    bytes.extend(compute_checksum(&[&bytes]).to_le_bytes());
+    bytes.into()
+}
+
 /// A structure stored as magic, version, postcard body and checksum.
 pub trait Envelope: Serialize + DeserializeOwned {
     const NAME: &'static str;
@@ -43,9 +48,10 @@ pub trait Envelope: Serialize + DeserializeOwned {
     }
 
     fn encode(&self) -> Bytes {
-        let mut bytes = serialize_value(&(Self::MAGIC, Self::VERSION, self), CHECKSUM_BYTES);
-        bytes.extend(compute_checksum(&[&bytes]).to_le_bytes());
-        bytes.into()
+        append_checksum(serialize_value(
+            &(Self::MAGIC, Self::VERSION, self),
+            CHECKSUM_BYTES,
+        ))
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

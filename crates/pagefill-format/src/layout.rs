@@ -67,7 +67,7 @@ impl TreeReader<'_> {
 
     /// Returns the number of interior levels. An absent page may be a leaf or not, so a sample of
     /// each level is read until one page of it is readable.
-    fn measure_height(&self, root: PageNumber) -> usize {
+    pub fn measure_height(&self, root: PageNumber) -> usize {
         let levels = std::iter::successors(Some(vec![root]), |level| {
             let children = (level.iter())
                 .filter_map(|page| self.with_page(*page, |page| page.list_children()))
@@ -79,7 +79,7 @@ impl TreeReader<'_> {
     }
 
     /// Returns every page of a small tree, overflow pages last.
-    fn list_tree(&self, root: PageNumber) -> Vec<PageNumber> {
+    pub fn list_tree(&self, root: PageNumber) -> Vec<PageNumber> {
         let mut visited = RoaringBitmap::from([root]);
         let (mut pages, mut level) = (Vec::new(), vec![root]);
         while !level.is_empty() {

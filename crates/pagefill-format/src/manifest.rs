@@ -3,7 +3,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Durability, Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize, Position,
-    TenantName, Txid, envelope::Envelope, layer::MAX_COUNTER, version1,
+    StandbyCachePercent, TenantName, Txid,
+    envelope::{CHECKSUM_BYTES, Envelope, append_checksum, serialize_value},
+    layer::MAX_COUNTER,
+    version1,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +115,8 @@ pub struct Manifest {
     pub tokens_valid_from_ms: u64,
     /// Only deletes may grow the database past this size.
     pub size_quota_bytes: Option<u64>,
+    /// `None` for the default. Any other value needs version 3, which `0fdca77` cannot read.
+    pub standby_cache_percent: Option<StandbyCachePercent>,
 }
 
 impl Manifest {
@@ -132,7 +137,13 @@ impl Manifest {
             deleted_tenants: Vec::new(),
             tokens_valid_from_ms: 0,
             size_quota_bytes: None,
+            standby_cache_percent: None,
         }
+    }
+
+    pub fn set_standby_cache_percent(&mut self, percent: StandbyCachePercent) {
+        self.standby_cache_percent =
+            Some(percent).filter(|_| percent != StandbyCachePercent::DEFAULT);
     }
 
     /// Returns the restore point at the floor.
@@ -206,10 +217,22 @@ fn validate_chain(layers: &[LayerDescriptor], last_txid: Txid) -> Result<(), For
 impl Envelope for Manifest {
     const NAME: &'static str = "manifest";
     const MAGIC: [u8; 4] = *b"PFMF";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 
+    /// Version 2 lacks `standby_cache_percent`.
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        version1::upgrade_body::<version1::Manifest, Self>(version, body)
+        match version {
+            2 => Some([body, &[0]].concat()),
+            _ => version1::upgrade_body::<version1::Manifest, Self>(version, body),
+        }
+    }
+
+    /// Writes version 2 if that can hold the manifest.
+    fn encode(&self) -> Bytes {
+        let version = self.standby_cache_percent.map_or(2, |_| Self::VERSION);
+        let mut bytes = serialize_value(&(Self::MAGIC, version, self), CHECKSUM_BYTES);
+        bytes.truncate(bytes.len() - usize::from(version == 2));
+        append_checksum(bytes)
     }
 
     fn validate(&self) -> Result<(), FormatError> {
@@ -252,4 +275,22 @@ impl Envelope for BootPack {
     const NAME: &'static str = "boot pack";
     const MAGIC: [u8; 4] = *b"PFBP";
     const VERSION: u8 = 1;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_standby_cache_percent_other_than_the_default_needs_version_3() {
+        let mut manifest = Manifest::new_tombstone();
+        for (percent, expected) in [("25", GOLDEN_VERSION_3), ("5", GOLDEN_VERSION_2)] {
+            manifest.set_standby_cache_percent(percent.parse().unwrap());
+            assert_eq!(manifest.encode(), expected);
+            assert_eq!(Manifest::decode(expected).unwrap(), manifest);
+        }
+    }
+
+    const GOLDEN_VERSION_2: &[u8] = b"X2";
+    const GOLDEN_VERSION_3: &[u8] = b"X3";
 }

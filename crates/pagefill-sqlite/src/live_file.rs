@@ -503,7 +503,9 @@ impl DatabaseFile for LiveFile {
         match &mut self.transaction {
             Some(transaction) => transaction.discard_writes(),
             None if self.hot_pages.is_empty() => {}
-            None => self.volume.record_hot_pages(self.hot_pages.drain(..)),
+            None => self
+                .volume
+                .record_page_reads(self.hot_pages.drain(..).as_slice()),
         }
     }
 

@@ -9,14 +9,19 @@ impl Volume {
         self.hot_set.lock().record_pages(pages);
     }
 
-    pub fn list_hot_pages(&self) -> Vec<PageNumber> {
-        self.hot_set.lock().list_pages().into_iter().collect()
+    /// Like `record_hot_pages`, for the pages that a transaction has read here. It also counts them.
+    pub fn record_page_reads(&self, pages: &[PageNumber]) {
+        self.hot_set.lock().record_reads(pages);
     }
 
-    /// Makes later batches cover the whole hot set, for a new standby.
+    pub fn list_hot_pages(&self) -> Vec<PageNumber> {
+        Vec::from_iter(self.hot_set.lock().list_recent_pages())
+    }
+
+    /// Makes later batches cover all recent pages, for a new standby.
     pub fn reset_hot_page_reports(&self) {
         let mut hot_set = self.hot_set.lock();
-        hot_set.unreported = hot_set.list_pages();
+        hot_set.unreported = hot_set.list_recent_pages();
         hot_set.initial = hot_set.unreported.clone();
         hot_set.sent.clear();
     }

@@ -4,6 +4,8 @@ use pagefill_format::PageNumber;
 use roaring::{MultiOps, RoaringBitmap};
 use tokio::sync::Notify;
 
+use crate::{PageProfile, selection::Selection};
+
 const GENERATION_COUNT: usize = 4;
 /// Bounds the work of one search for siblings, and the memory of a volume without a standby.
 const MAX_NEW_WRITE_PAGE_COUNT: u64 = 256;
@@ -15,10 +17,16 @@ pub(crate) struct NewWrites {
     pub parents: RoaringBitmap,
 }
 
-/// The recently used pages, approximated by generations of equal size.
+/// The pages that the profile selects, and in the remaining room the recently used ones, which are
+/// approximated by generations of equal size.
 #[derive(Default)]
 pub(crate) struct HotSet {
     pub capacity: u64,
+    pub profile: PageProfile,
+    /// The reads that `profile` has counted since its selection.
+    pub new_read_count: u64,
+    /// The part of `capacity` that the selection leaves.
+    recent_capacity: u64,
     current: RoaringBitmap,
     current_length: u64,
     older: VecDeque<RoaringBitmap>,
@@ -40,14 +48,53 @@ pub(crate) struct HotSet {
 }
 
 impl HotSet {
+    pub fn set_capacity(&mut self, capacity: u64) {
+        self.capacity = capacity;
+        self.recent_capacity = capacity - self.get_selected_pages().map_or(0, RoaringBitmap::len);
+        let max_older_length = self.recent_capacity.saturating_sub(self.current_length);
+        let mut length = 0;
+        self.older.retain(|pages| {
+            length += pages.len();
+            // Each generation is rounded up.
+            length <= max_older_length + GENERATION_COUNT as u64
+        });
+        if self.current_length > self.recent_capacity {
+            self.current
+                .remove_smallest(self.current_length - self.recent_capacity);
+            self.current_length = self.recent_capacity;
+        }
+    }
+
+    /// Returns `None` if the selection was made for a larger budget than this server knows.
+    pub fn get_selected_pages(&self) -> Option<&RoaringBitmap> {
+        Some(&self.profile.selection.pages).filter(|pages| pages.len() <= self.capacity)
+    }
+
+    pub fn set_selection(&mut self, selection: Selection) {
+        self.profile.selection = selection;
+        self.set_capacity(self.capacity);
+    }
+
+    /// Counts the `pages` that a transaction has read, and makes them recent.
+    pub fn record_reads(&mut self, pages: &[PageNumber]) {
+        for page_number in pages {
+            (self.profile.frequencies).record_read(*page_number, self.capacity);
+        }
+        self.new_read_count += pages.len() as u64;
+        self.record_pages(pages.iter().copied());
+    }
+
     pub fn record_pages(&mut self, pages: impl IntoIterator<Item = PageNumber>) {
+        if self.capacity == 0 {
+            return;
+        }
         for page_number in pages {
             if !self.current.insert(page_number) {
                 continue;
             }
             self.unreported.insert(page_number);
             self.current_length += 1;
-            if self.current_length * GENERATION_COUNT as u64 >= self.capacity {
+            if self.current_length * GENERATION_COUNT as u64 >= self.recent_capacity {
                 self.older.truncate(GENERATION_COUNT - 2);
                 self.older.push_front(std::mem::take(&mut self.current));
                 self.current_length = 0;
@@ -64,7 +111,10 @@ impl HotSet {
         pages: impl Iterator<Item = PageNumber> + Clone,
         parents: &[PageNumber],
     ) {
-        if self.new_writes.pages.len() + self.new_writes.parents.len() < MAX_NEW_WRITE_PAGE_COUNT {
+        if self.capacity > 0
+            && self.new_writes.pages.len() + self.new_writes.parents.len()
+                < MAX_NEW_WRITE_PAGE_COUNT
+        {
             let new_pages =
                 RoaringBitmap::from_iter(pages.clone().filter(|page| self.written.insert(*page)));
             if !new_pages.is_empty() {
@@ -112,12 +162,19 @@ impl HotSet {
         }
     }
 
-    /// Returns the size that the set has once its current generation is full. It never falls.
+    /// Returns the size that the set has once its current generation is full.
     pub fn get_reserved_length(&self) -> u64 {
-        self.capacity * (self.older.len() as u64 + 1) / GENERATION_COUNT as u64
+        let missing_count = (GENERATION_COUNT - 1 - self.older.len()) as u64;
+        self.capacity - self.recent_capacity * missing_count / GENERATION_COUNT as u64
     }
 
     pub fn list_pages(&self) -> RoaringBitmap {
+        (self.older.iter().chain([&self.current]))
+            .chain(self.get_selected_pages())
+            .union()
+    }
+
+    pub fn list_recent_pages(&self) -> RoaringBitmap {
         self.older.iter().chain([&self.current]).union()
     }
 }
@@ -128,10 +185,8 @@ mod tests {
 
     #[test]
     fn initial_pages_are_reported_before_later_ones() {
-        let mut hot_set = HotSet {
-            capacity: 1000,
-            ..HotSet::default()
-        };
+        let mut hot_set = HotSet::default();
+        hot_set.set_capacity(1000);
         hot_set.record_pages(100..104);
         hot_set.initial = hot_set.unreported.clone();
         hot_set.record_pages(1..50);
@@ -142,10 +197,8 @@ mod tests {
 
     #[test]
     fn hot_set_keeps_reused_pages_within_capacity() {
-        let mut hot_set = HotSet {
-            capacity: 100,
-            ..HotSet::default()
-        };
+        let mut hot_set = HotSet::default();
+        hot_set.set_capacity(100);
         (2..1000).for_each(|page_number| hot_set.record_pages([1, page_number]));
         let pages = hot_set.list_pages();
         assert!(

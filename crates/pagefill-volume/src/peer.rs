@@ -143,7 +143,7 @@ impl Volume {
     }
 
     /// Writes to the file those of `pages` that need a fetch and that `peer` supplies.
-    pub(crate) async fn copy_peer_pages(
+    pub async fn copy_peer_pages(
         self: &Arc<Self>,
         peer: &dyn WorkingSetPeer,
         pages: &RoaringBitmap,

@@ -16,6 +16,7 @@ mod output;
 mod process;
 mod serve;
 mod settings;
+mod standby_cache;
 mod target;
 mod token;
 mod undo;
@@ -82,6 +83,8 @@ enum Command {
     AcceptDataLoss(durability::AcceptDataLossArgs),
     /// Show or set the size past which a tenant's database cannot grow
     Quota(usage::QuotaArgs),
+    /// Show or set how much of a tenant its standby keeps on disk
+    StandbyCache(standby_cache::StandbyCacheArgs),
     /// Rank the tenants by CPU time, requests, latency, rows or size
     Usage(usage::UsageArgs),
     /// Move every tenant off a server
@@ -126,6 +129,7 @@ impl Command {
             Self::Durability(args) => args.run().await,
             Self::AcceptDataLoss(args) => args.run().await,
             Self::Quota(args) => args.run().await,
+            Self::StandbyCache(args) => args.run().await,
             Self::Usage(args) => args.run().await,
             Self::Drain(args) => args.run().await,
             Self::Settings(args) => args.run().await,

@@ -3,7 +3,7 @@
 use std::{iter::zip, time::Duration};
 
 use futures::future::join_all;
-use pagefill_format::{NodeIdentity, Ownership, TenantName};
+use pagefill_format::{NodeIdentity, Ownership, StandbyCachePercent, TenantName};
 use pagefill_storage::{
     COLLECTION_GRACE, InitialSettings, Log, RestoreTarget, StorageError, TenantBucket,
     create_empty_tenant_with_settings, fork_tenant_with_settings,
@@ -21,6 +21,8 @@ use crate::{
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The first write version whose manifests may hold `standby_cache_percent`.
+const STANDBY_CACHE_WRITE_VERSION: u32 = 4;
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
     if size_quota_bytes == Some(0) {
@@ -32,6 +34,19 @@ fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
 }
 
 impl TenantCommands {
+    fn check_standby_cache_percent(
+        &self,
+        percent: StandbyCachePercent,
+    ) -> Result<(), RequestError> {
+        let write_version = self.versions.get_write_version();
+        if percent != StandbyCachePercent::DEFAULT && write_version < STANDBY_CACHE_WRITE_VERSION {
+            return Err(ErrorKind::Unavailable.with_message(format!(
+                "standby_cache_percent needs write version {STANDBY_CACHE_WRITE_VERSION}, and the cluster has {write_version}; upgrade every server, and repeat the request"
+            )));
+        }
+        Ok(())
+    }
+
     /// Creates `tenant`, empty or as a fork of `seed`. No request finds it without `settings`.
     pub async fn create_configured_tenant(
         &self,
@@ -40,6 +55,7 @@ impl TenantCommands {
         settings: InitialSettings,
     ) -> Result<(), RequestError> {
         check_size_quota(settings.size_quota_bytes)?;
+        self.check_standby_cache_percent(settings.standby_cache_percent)?;
         match seed {
             Some((source, target)) => {
                 fork_tenant_with_settings(&self.process.store, source, tenant, *target, settings)
@@ -145,6 +161,18 @@ impl TenantCommands {
         check_size_quota(size_quota_bytes)?;
         (TenantBucket::new(&self.process.store, tenant).set_size_quota(size_quota_bytes)).await?;
         self.announce_manifest(tenant, "the size quota", false)
+            .await
+    }
+
+    /// Sets how much of the tenant its standby keeps, and returns once its group knows that.
+    pub async fn set_standby_cache_percent(
+        &self,
+        tenant: &TenantName,
+        percent: StandbyCachePercent,
+    ) -> Result<(), RequestError> {
+        self.check_standby_cache_percent(percent)?;
+        (TenantBucket::new(&self.process.store, tenant).set_standby_cache_percent(percent)).await?;
+        self.announce_manifest(tenant, "standby_cache_percent", false)
             .await
     }
 

@@ -14,7 +14,7 @@ use pagefill_storage::{
 
 use crate::{
     error::{ErrorKind, RequestError},
-    membership::registry::Registry,
+    membership::{registry::Registry, version::WriteVersion},
     message::{Attempt, Operation, Reply, TenantRequest, status::Restoration},
     peers::Peers,
     process::Process,
@@ -26,6 +26,7 @@ use crate::{
 pub struct TenantCommands {
     pub(super) process: Arc<Process>,
     pub(super) registry: Arc<Registry>,
+    pub(super) versions: Arc<WriteVersion>,
     pub(super) peers: Arc<Peers>,
     pub(super) router: Arc<Router>,
 }

@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::get_standby_budget;
 use pagefill_volume::BackgroundLimits;
 use tokio::time::{Instant, sleep_until};
 
@@ -18,12 +17,9 @@ const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(10);
 impl Replica {
     /// Returns the bytes of local pages beyond what a standby keeps.
     pub(super) fn count_excess_bytes(&self) -> u64 {
-        let (page_size, page_count) = (
-            self.volume.page_size,
-            self.log.lock_head().stack.get_page_count(),
-        );
-        (page_size.to_byte_count(self.volume.count_present_pages()))
-            .saturating_sub(get_standby_budget(page_size, page_count))
+        let volume = &self.volume;
+        (volume.page_size.to_byte_count(volume.count_present_pages()))
+            .saturating_sub(volume.get_standby_budget())
     }
 
     pub fn measure_owned_load(&self) -> Load {

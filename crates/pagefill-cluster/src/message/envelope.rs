@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     message::{
-        version3,
+        Reply, version3,
         wire::{LeaseTerm, Message, Response, encode_message},
     },
     version::VersionRange,
@@ -50,6 +50,7 @@ mod tag {
     pub const TIMEOUT: u32 = 3;
     pub const LEASE_CLOCK: u32 = 4;
     pub const ERROR_CAUSE: u32 = 5;
+    pub const STANDBY_CACHE_PERCENTS: u32 = 20;
 }
 
 /// What accompanies a message.
@@ -117,7 +118,14 @@ pub(crate) fn encode_response(
         return version3::encode_response(response, lease_clock);
     }
     let cause = response.get_error_mut().and_then(|error| error.cause);
+    let percents = match &response {
+        Response::Reply(Reply::Tenants(statuses)) => Some(Vec::from_iter(
+            statuses.iter().map(|status| status.standby_cache_percent),
+        )),
+        _ => None,
+    };
     let list = FieldList::default()
+        .with_field(tag::STANDBY_CACHE_PERCENTS, percents)
         .with_field(tag::LEASE_CLOCK, Some(lease_clock))
         .with_field(tag::ERROR_CAUSE, cause);
     encode_message(&(Ok::<_, Rejection>(response), list))
@@ -140,6 +148,12 @@ pub(crate) fn decode_response(
         if let Some(error) = response.get_error_mut() {
             // A later release may have more causes. Its kind and message stand without one.
             error.cause = list.decode_field(tag::ERROR_CAUSE).unwrap_or_default();
+        }
+        if let Response::Reply(Reply::Tenants(statuses)) = &mut response {
+            let percents: Option<Vec<_>> = list.decode_field(tag::STANDBY_CACHE_PERCENTS)?;
+            for (status, percent) in statuses.iter_mut().zip(percents.unwrap_or_default()) {
+                status.standby_cache_percent = percent;
+            }
         }
         list.decode_field(tag::LEASE_CLOCK)?
     };

@@ -168,6 +168,8 @@ pub(crate) enum TenantRequest {
     ProbePrefixReads,
     /// Like `ProbeWrite`, below `layers/`.
     ProbeLayerWrite,
+    /// Gives a standby its owner's encoded profile.
+    AdoptProfile(Bytes),
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);

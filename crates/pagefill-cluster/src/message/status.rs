@@ -2,9 +2,9 @@
 
 use std::{fmt, path::PathBuf};
 
-use pagefill_format::{Durability, Epoch, TenantName, Txid};
+use pagefill_format::{Durability, Epoch, StandbyCachePercent, TenantName, Txid};
 use pagefill_storage::LogHead;
-use serde::{Deserialize, Serialize, Serializer, ser::Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -63,12 +63,38 @@ pub struct TenantStatus {
     pub fill_error: Option<String>,
     /// Disk space that the standby uses.
     pub standby_bytes: u64,
+    /// A peer message has it as a tagged field, which version 3 lacks.
+    #[serde(
+        default,
+        serialize_with = "serialize_in_json",
+        deserialize_with = "deserialize_from_json"
+    )]
+    pub standby_cache_percent: StandbyCachePercent,
     pub layer_count: usize,
     /// The size in the bucket of the current layers.
     pub stored_bytes: u64,
     pub size_quota_bytes: Option<u64>,
     /// The percentage present of each of 128 equal page ranges.
     pub presence_map: Vec<u8>,
+}
+
+fn serialize_in_json<S: Serializer>(
+    value: &impl Serialize,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match serializer.is_human_readable() {
+        true => value.serialize(serializer),
+        false => serializer.serialize_unit(),
+    }
+}
+
+fn deserialize_from_json<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    match deserializer.is_human_readable() {
+        true => T::deserialize(deserializer),
+        false => Ok(T::default()),
+    }
 }
 
 impl TenantStatus {
@@ -94,6 +120,7 @@ impl TenantStatus {
             fill_pages_per_second: 0.0,
             fill_error: None,
             standby_bytes: 0,
+            standby_cache_percent: StandbyCachePercent::DEFAULT,
             layer_count: 0,
             stored_bytes: 0,
             size_quota_bytes: None,
@@ -115,6 +142,7 @@ impl TenantStatus {
             layer_count: head.stack.layers.len(),
             stored_bytes: head.stack.get_stored_bytes(),
             size_quota_bytes: head.manifest.size_quota_bytes,
+            standby_cache_percent: head.manifest.standby_cache_percent.unwrap_or_default(),
             ..Self::new_unopened(name)
         }
     }
@@ -163,6 +191,7 @@ impl Serialize for TenantListEntry {
                 let mut fields = serde_json::to_value(status).map_err(S::Error::custom)?;
                 fields["state"] = "no_owner_reported".into();
                 fields["durability"].take();
+                fields["standby_cache_percent"].take();
                 fields.serialize(serializer)
             }
         }

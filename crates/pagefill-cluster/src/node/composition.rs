@@ -119,7 +119,7 @@ impl Node {
             let owner_operations = create!(OwnerOperations:
                 process, replicas, replication, compactions, collector, handovers, takeovers,
                 group_changes);
-            let tenants = create!(TenantCommands: process, registry, peers, router);
+            let tenants = create!(TenantCommands: process, registry, versions, peers, router);
             let usage = create!(UsageReports: process, registry, peers, replicas, meter);
             Self {
                 versions,
@@ -189,6 +189,7 @@ impl Node {
 impl TenantTasks for Node {
     fn spawn_replica_tasks(&self, replica: &Arc<Replica>) {
         replica.spawn(self.follower.clone().run_follower(replica.clone()));
+        replica.spawn(replica.clone().load_stored_profile());
     }
 
     fn spawn_owner_tasks(&self, replica: &Arc<Replica>, owner: &Arc<Owner>) {

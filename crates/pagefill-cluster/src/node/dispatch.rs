@@ -117,6 +117,9 @@ impl Node {
                 .replication
                 .answer_recovered_log_request(tenant, epoch, member),
             TenantRequest::Follow(update) => self.follower.apply_update(tenant, update).await?,
+            TenantRequest::AdoptProfile(contents) => {
+                self.follower.accept_profile(tenant, contents).await
+            }
             TenantRequest::ReadWorkingSet(read) => {
                 self.follower.read_working_set(tenant, read).await
             }

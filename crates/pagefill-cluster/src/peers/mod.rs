@@ -76,6 +76,11 @@ impl Peers {
         lower_version.unwrap_or(self.process.options.versions.max)
     }
 
+    /// Returns whether `peer` supports `version`, as far as it is known.
+    pub fn has_version(&self, peer: &NodeIdentity, version: u32) -> bool {
+        self.get_version(peer) >= version
+    }
+
     /// Sends `message` to another server, in the highest version that both support.
     pub async fn exchange(
         &self,

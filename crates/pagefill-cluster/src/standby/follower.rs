@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{LogRecord, NodeIdentity, TenantName, envelope::Envelope};
+use pagefill_format::{
+    LogRecord, NodeIdentity, StandbyCachePercent, TenantName, envelope::Envelope,
+};
 use pagefill_protocol::Event;
 use pagefill_runtime::RetryPolicy;
 use pagefill_storage::run_blocking;
@@ -40,6 +42,12 @@ const IDLE_REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_INLINE_RECORD_BYTES: usize = 64 << 10;
 
 impl Replica {
+    fn needs_whole_file(&self) -> bool {
+        let is_move_planned = self.follower.lock().is_move_planned();
+        is_move_planned
+            || self.volume.get_standby_cache_percent() == StandbyCachePercent::EVERYTHING
+    }
+
     /// Reads what the owner's updates could not supply: missed records and new manifests.
     async fn follow_bucket(self: &Arc<Self>, last_probe: &mut Instant) -> Result<(), RequestError> {
         if !self.follower.lock().has_caught_up {
@@ -94,14 +102,14 @@ impl Follower {
             .replication
             .open_replica(tenant, Priority::Commit)
             .await?;
-        let is_completeness_known = replica
-            .follower
-            .lock()
-            .test_update(|last| last.is_owner_complete == update.is_owner_complete);
+        let is_state_known = replica.follower.lock().test_update(|last| {
+            last.is_owner_complete == update.is_owner_complete
+                && last.manifest_revision == update.manifest_revision
+        });
         let is_maintenance_due = !update.records.is_empty()
             || update.hot_pages.is_some()
             || update.is_move_planned
-            || !is_completeness_known;
+            || !is_state_known;
         let (records, log) = (std::mem::take(&mut update.records), replica.log.clone());
         let record_bytes: usize = records.iter().map(|(_, bytes)| bytes.len()).sum();
         let apply_records = move || {
@@ -224,9 +232,14 @@ impl Follower {
             }
             maintenance = is_standby.then(|| {
                 maintenance.take().unwrap_or_else(|| {
-                    AbortOnDropHandle::new(tokio::spawn(
-                        self.clone().run_standby_maintenance(replica.clone()),
-                    ))
+                    let (follower, replica) = (self.clone(), replica.clone());
+                    AbortOnDropHandle::new(tokio::spawn(async move {
+                        tokio::join!(
+                            biased;
+                            follower.run_standby_maintenance(&replica),
+                            follower.run_selection_loads(&replica),
+                        );
+                    }))
                 })
             });
             let cause = match route.get_owner() {
@@ -254,28 +267,33 @@ impl Follower {
     }
 
     /// Keeps the working set local, and the file within a standby's budget unless the tenant is coming here.
-    async fn run_standby_maintenance(self: Arc<Self>, replica: Arc<Replica>) {
+    async fn run_standby_maintenance(&self, replica: &Replica) {
+        let mut loaded_percent = None;
         loop {
-            let (is_move_planned, may_trim) = {
+            let percent = replica.volume.get_standby_cache_percent();
+            let may_trim = {
                 let follower = replica.follower.lock();
-                let may_trim = follower.test_update(|update| update.is_owner_complete)
-                    || !follower.may_regain_ownership();
-                (follower.is_move_planned(), may_trim)
+                follower.test_update(|update| update.is_owner_complete)
+                    || !follower.may_regain_ownership()
             };
+            let needs_whole_file = replica.needs_whole_file();
             let maintenance = async {
-                self.maintain_working_set(&replica).await?;
+                self.maintain_working_set(replica).await?;
                 replica.follower.lock().is_ready = true;
-                let is_move_cancelled = async {
-                    while replica.follower.lock().is_move_planned() {
+                if loaded_percent.replace(percent) != Some(percent) {
+                    replica.get_profile_state().selection_changed.notify_one();
+                }
+                let fill_cancellation = async {
+                    while replica.needs_whole_file() {
                         sleep(CHECK_INTERVAL).await;
                     }
                 };
-                match (is_move_planned, may_trim) {
+                match (needs_whole_file, may_trim) {
                     (true, _) => {
                         tokio::select! {
                             biased;
                             result = replica.volume.fill() => result,
-                            () = is_move_cancelled => Ok(()),
+                            () = fill_cancellation => Ok(()),
                         }
                     }
                     // This task outlives a takeover until the follower's next check.

@@ -1,6 +1,7 @@
 //! Keeps a tenant's standby current.
 
 mod follower;
+mod profile;
 pub(crate) mod updates;
 mod working_set;
 
@@ -37,4 +38,7 @@ pub(crate) struct Follower {
     takeovers: Arc<Takeovers>,
     #[new(value = "Semaphore::new(MAX_PEER_READ_COUNT)")]
     peer_reads: Semaphore,
+    /// Held for each read of selected pages and the pause after it.
+    #[new(default)]
+    selection_reads: tokio::sync::Mutex<()>,
 }

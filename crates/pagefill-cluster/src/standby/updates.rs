@@ -21,7 +21,7 @@ use crate::{
         replica::Replica,
         standby_feed::{HEARTBEAT_INTERVAL, PlannedMove, StandbyState},
     },
-    standby::working_set::record_sent_bytes,
+    standby::{profile::ProfileSender, working_set::record_sent_bytes},
 };
 
 /// A failover's first requests go before those of the new standby.
@@ -241,6 +241,7 @@ impl StandbyUpdates {
             link.load_due_at += REBUILD_DELAY + self.registry.draw_spread_delay();
         }
         let (mut download, mut preparation) = (None, None);
+        let mut profiles = ProfileSender::default();
         loop {
             let standby = replica.get_peers().standby;
             if standby != link.standby {
@@ -273,6 +274,9 @@ impl StandbyUpdates {
                 replica.keep_snapshot_sections(&mut download);
             }
             self.update_standby(&owner, &replica, &mut link).await;
+            if let Some(standby) = link.standby.as_ref().filter(|_| link.last_update.is_some()) {
+                (profiles.start_due_update(&self.peers, &owner, &replica, standby)).await;
+            }
             self.wait_for_update(&owner, &replica, &link).await;
         }
     }

@@ -10,12 +10,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
 use pagefill_storage::{BlockSource, run_blocking};
 use pagefill_store::Priority;
 use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -29,6 +32,11 @@ use crate::{
 /// An owner whose disk has stalled holds one of those reads for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// A server reads selected pages at a fifth of 1 Gbit/s, for all its standbys together.
+const SELECTION_BYTES_PER_SECOND: f64 = 25e6;
+const SELECTION_BATCH_BYTES: usize = 256 << 10;
+/// An incomplete owner may have the selected pages after one of these delays.
+const SELECTION_RETRY_SECONDS: [u64; 6] = [1, 2, 4, 8, 16, 32];
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Reads from an owner until a call fails.
@@ -151,16 +159,69 @@ impl Follower {
         .await
     }
 
-    /// Brings the working set up to date, from the owner as far as it has it.
-    pub(super) async fn maintain_working_set(&self, replica: &Replica) -> Result<(), VolumeError> {
-        let owner = replica.get_route().get_owner().cloned();
-        let reader = owner.map(|owner| OwnerReader {
+    fn create_owner_reader<'a>(&'a self, replica: &'a Replica) -> Option<OwnerReader<'a>> {
+        Some(OwnerReader {
             follower: self,
             tenant: &replica.tenant,
-            owner,
+            owner: replica.get_route().get_owner()?.clone(),
             has_failed: false.into(),
-        });
+        })
+    }
+
+    /// Brings the working set up to date, from the owner as far as it has it.
+    pub(super) async fn maintain_working_set(&self, replica: &Replica) -> Result<(), VolumeError> {
+        if replica.volume.get_standby_budget() == 0 {
+            return Ok(());
+        }
+        let reader = self.create_owner_reader(replica);
         let peer = reader.as_ref().map(|reader| reader as _);
         replica.volume.maintain_working_set_from(peer).await
+    }
+
+    /// Copies the absent selected pages from the owner, never from the bucket. Returns whether there were any.
+    async fn copy_selected_pages(&self, replica: &Replica) -> bool {
+        let volume = &replica.volume;
+        let batches = volume.list_absent_selected_pages(SELECTION_BATCH_BYTES);
+        let Some(reader) = self
+            .create_owner_reader(replica)
+            .filter(|_| !batches.is_empty())
+        else {
+            return false;
+        };
+        for pages in batches {
+            let _turn = self.selection_reads.lock().await;
+            let (started_at, initial_count) = (Instant::now(), volume.count_present_pages());
+            if volume.copy_peer_pages(&reader, &pages).await.is_err()
+                || reader.has_failed.load(Relaxed)
+            {
+                break;
+            }
+            let page_count = volume.count_present_pages().saturating_sub(initial_count);
+            let byte_count = volume.page_size.to_byte_count(page_count.min(pages.len()));
+            sleep_until(
+                started_at
+                    + Duration::from_secs_f64(byte_count as f64 / SELECTION_BYTES_PER_SECOND),
+            )
+            .await;
+        }
+        replica.maintenance_due.notify_one();
+        true
+    }
+
+    /// Keeps the selected pages local. They follow the rest of the working set, and nothing waits for them.
+    pub(super) async fn run_selection_loads(&self, replica: &Replica) {
+        let selection_changed = &replica.get_profile_state().selection_changed;
+        let mut delays = SELECTION_RETRY_SECONDS.iter();
+        loop {
+            let is_ready = replica.follower.lock().is_ready;
+            let has_absent_pages = is_ready && self.copy_selected_pages(replica).await;
+            let retry = (delays.next().filter(|_| has_absent_pages))
+                .map(|seconds| sleep(Duration::from_secs(*seconds)));
+            tokio::select! {
+                biased;
+                () = selection_changed.notified() => delays = SELECTION_RETRY_SECONDS.iter(),
+                Some(()) = OptionFuture::from(retry) => {}
+            }
+        }
     }
 }

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
-use pagefill_cluster::{Node, Operation, TenantStatus};
+use pagefill_cluster::{Node, Operation, TenantStatus, VersionRange};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     fixture::Fixture,
-    support::{execute_sql, start_cluster},
+    support::{Network, execute_sql, start_cluster},
 };
 
 /// Long enough for the replacement of a standby, and for its load.
@@ -109,6 +109,125 @@ async fn hot_pages_do_not_wait_for_the_index_and_the_hints() {
         "{status:?}"
     );
     fixture.check_hot_read_without_owner(&status).await;
+}
+
+/// A table of 40 MB, with one row in each leaf, and one of 2 MB.
+const LARGE_SCHEMA: [&str; 4] = [
+    "CREATE TABLE item (id INTEGER PRIMARY KEY, body BLOB)",
+    "CREATE TABLE label (id INTEGER PRIMARY KEY, body BLOB)",
+    "WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 10000)
+     INSERT INTO item SELECT n, zeroblob(3000) FROM series",
+    "INSERT INTO label SELECT * FROM item WHERE id <= 500",
+];
+
+impl Fixture {
+    async fn start_large() -> Self {
+        let fixture = Self::start_with_tenant(6, &LARGE_SCHEMA).await;
+        sleep(SETTLING_TIME).await;
+        let snapshot =
+            (fixture.nodes[0].tenants).run_operation(&fixture.tenant, Operation::Snapshot);
+        snapshot.await.unwrap();
+        sleep(SETTLING_TIME).await;
+        fixture
+    }
+
+    /// Returns whether the row could be read.
+    async fn read_row(&self, table: &str, id: u32) -> bool {
+        let sql =
+            format!("SELECT 'row-' || id, hex(substr(body, 1, 1)) FROM {table} WHERE id = {id}");
+        let response = execute_sql(self.get_live_node(), &self.tenant, &sql).await;
+        response.is_ok_and(|response| response.contains(&format!("row-{id}")))
+    }
+
+    /// Reads item 5000 in several lifetimes of the page cache, and then more other rows than a standby keeps.
+    async fn read_frequent_and_recent_rows(&self) {
+        for _ in 0..4 {
+            assert!(self.read_row("item", 5000).await);
+            sleep(Duration::from_secs(6)).await;
+        }
+        for id in 6000..9000 {
+            assert!(self.read_row("item", id).await);
+        }
+        sleep(2 * SETTLING_TIME).await;
+    }
+
+    async fn set_percent(&self, percent: &str) -> TenantStatus {
+        let tenants = &self.get_live_node().tenants;
+        let change = tenants.set_standby_cache_percent(&self.tenant, percent.parse().unwrap());
+        change.await.unwrap();
+        sleep(4 * SETTLING_TIME).await;
+        self.get_status().await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_page_outlasts_recent_ones_and_reaches_the_standby_of_the_next_owner() {
+    let fixture = Fixture::start_large().await;
+    fixture.read_frequent_and_recent_rows().await;
+    fixture.silence_node(&fixture.get_status().await.owner);
+    sleep(6 * SETTLING_TIME).await;
+    let status = fixture.get_status().await;
+    assert!(status.standby_bytes < 9 << 20, "{status:?}");
+    fixture.delete_layers().await;
+    fixture.silence_node(&status.owner);
+    assert!(fixture.read_row("item", 5000).await);
+    assert!(fixture.read_row("item", 8999).await);
+    assert!(!fixture.read_row("item", 6100).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_keeps_a_whole_tree_whose_leaves_are_read_evenly() {
+    let fixture = Fixture::start_large().await;
+    fixture.read_frequent_and_recent_rows().await;
+    for id in (1..500).step_by(3) {
+        assert!(fixture.read_row("label", id).await);
+    }
+    sleep(Duration::from_secs(70)).await;
+    let status = fixture.replace_standby(&fixture.get_status().await).await;
+    fixture.delete_layers().await;
+    fixture.silence_node(&status.owner);
+    for id in (2..500).step_by(3) {
+        assert!(fixture.read_row("label", id).await, "{id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_follows_its_cache_percent() {
+    let fixture = Fixture::start_large().await;
+    fixture.read_frequent_and_recent_rows().await;
+    for (percent, expected_megabytes) in [("100", 42..45), ("25", 4..11), ("0", 0..1), ("5", 1..9)]
+    {
+        let status = fixture.set_percent(percent).await;
+        assert!(
+            expected_megabytes.contains(&(status.standby_bytes / 1_000_000)),
+            "{percent}: {status:?}"
+        );
+        for node in &fixture.nodes {
+            let status = node.status.get_tenant_status(&fixture.tenant).await;
+            assert_eq!(
+                status.unwrap().standby_cache_percent,
+                percent.parse().unwrap()
+            );
+        }
+    }
+    let status = fixture.set_percent("0").await;
+    fixture.silence_node(&status.owner);
+    assert!(fixture.read_row("item", 5000).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_percent_is_refused_while_a_server_could_not_read_it() {
+    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
+    let old_versions = VersionRange { min: 3, max: 3 };
+    let old = network.start_node(directory.path(), "old", old_versions);
+    let _old = old.await.unwrap();
+    let new = network.start_node(directory.path(), "new", VersionRange::default());
+    let (new, tenant) = (new.await.unwrap(), "app".parse().unwrap());
+    new.tenants.create_tenant(&tenant).await.unwrap();
+    sleep(4 * SETTLING_TIME).await;
+    let change = (new.tenants).set_standby_cache_percent(&tenant, "25".parse().unwrap());
+    let error = change.await.unwrap_err();
+    assert!(error.message.contains("upgrade every server"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use pagefill_cluster::{Node, Operation, TenantStatus};
-use pagefill_format::{Durability, Epoch, TenantName, Txid};
+use pagefill_format::{Durability, Epoch, StandbyCachePercent, TenantName, Txid};
 use pagefill_storage::{InitialSettings, RestoreTarget};
 use serde::{Deserialize, Deserializer, de::Error};
 use serde_json::Value;
@@ -99,6 +99,8 @@ struct TenantFields {
     /// `Some(None)` removes the quota.
     #[serde(default, deserialize_with = "deserialize_size_quota")]
     size_quota: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_standby_cache_percent")]
+    standby_cache_percent: Option<StandbyCachePercent>,
     seed: Option<Seed>,
 }
 
@@ -141,6 +143,19 @@ fn deserialize_size_quota<'de, D: Deserializer<'de>>(
     })
 }
 
+/// Accepts a number, a text such as `"25%"`, or `null` for the default.
+fn deserialize_standby_cache_percent<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<StandbyCachePercent>, D::Error> {
+    let percent = match Value::deserialize(deserializer)? {
+        Value::Null => Ok(StandbyCachePercent::DEFAULT),
+        Value::String(text) => text.parse(),
+        Value::Number(number) => number.as_f64().unwrap_or(f64::NAN).to_string().parse(),
+        value => value.to_string().parse(),
+    };
+    percent.map(Some).map_err(D::Error::custom)
+}
+
 async fn create_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<TenantFields>,
@@ -148,6 +163,7 @@ async fn create_tenant(
     let settings = InitialSettings {
         durability: body.durability,
         size_quota_bytes: body.size_quota.flatten(),
+        standby_cache_percent: body.standby_cache_percent.unwrap_or_default(),
     };
     let seed = match body.seed {
         Some(seed) => {
@@ -170,6 +186,7 @@ async fn update_tenant(
     let TenantFields {
         durability,
         size_quota,
+        standby_cache_percent,
         seed,
     } = body;
     if seed.is_some() {
@@ -177,9 +194,9 @@ async fn update_tenant(
             "`seed` applies only to a new tenant; use PUT",
         ));
     }
-    if durability.is_none() && size_quota.is_none() {
+    if durability.is_none() && size_quota.is_none() && standby_cache_percent.is_none() {
         return Err(ApiError::invalid_request(
-            "the body must have `durability` or `size_quota`",
+            "the body must have `durability`, `size_quota` or `standby_cache_percent`",
         ));
     }
     if let Some(size_quota_bytes) = size_quota {
@@ -187,6 +204,10 @@ async fn update_tenant(
             .set_size_quota(&tenant, size_quota_bytes)
             .await?;
         tracing::info!(%tenant, size_quota_bytes, "set size quota");
+    }
+    if let Some(percent) = standby_cache_percent {
+        (node.tenants.set_standby_cache_percent(&tenant, percent)).await?;
+        tracing::info!(%tenant, %percent, "set standby_cache_percent");
     }
     match durability.map(Operation::SetDurability) {
         Some(operation) => run_operation(&node, &tenant, operation).await,

@@ -199,6 +199,10 @@ async fn write_fixture() {
     for owner in [&app, &deleted] {
         let bucket = &owner.log.bucket;
         bucket.set_size_quota(Some(1 << 30)).await.unwrap();
+        (bucket
+            .set_standby_cache_percent("25".parse().unwrap())
+            .await)
+            .unwrap();
         bucket.revoke_tokens(owner.timestamp_ms).await.unwrap();
     }
     deleted.delete().await;
