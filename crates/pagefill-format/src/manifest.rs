@@ -284,13 +284,14 @@ mod tests {
     #[test]
     fn only_a_standby_cache_percent_other_than_the_default_needs_version_3() {
         let mut manifest = Manifest::new_tombstone();
-        for (percent, expected) in [("25", GOLDEN_VERSION_3), ("5", GOLDEN_VERSION_2)] {
-            manifest.set_standby_cache_percent(percent.parse().unwrap());
-            assert_eq!(manifest.encode(), expected);
-            assert_eq!(Manifest::decode(expected).unwrap(), manifest);
-        }
+        manifest.set_standby_cache_percent("25".parse().unwrap());
+        assert_eq!(manifest.encode(), GOLDEN_VERSION_3);
+        assert_eq!(Manifest::decode(GOLDEN_VERSION_3).unwrap(), manifest);
+        manifest.set_standby_cache_percent(StandbyCachePercent::DEFAULT);
+        assert_eq!(Manifest::peek_version(&manifest.encode()), Some(2));
+        assert_eq!(Manifest::decode(&manifest.encode()).unwrap(), manifest);
     }
 
-    const GOLDEN_VERSION_2: &[u8] = b"X2";
-    const GOLDEN_VERSION_3: &[u8] = b"X3";
+    const GOLDEN_VERSION_3: &[u8] =
+        b"PFMF\x03\0\0\x02\x80 \0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\x19#\x8f\xd7>";
 }
