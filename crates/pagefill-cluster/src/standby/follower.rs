@@ -216,6 +216,8 @@ impl Follower {
                 replica.follower_wakeup.notified().await;
             }
             let result = replica.follow_bucket(&mut last_probe).await;
+            // Read before the route, which names this server until its release seal has landed.
+            let is_sealing = replica.driver.get_status().is_sealing;
             let route = replica.get_route();
             let is_standby = route.get_standby() == Some(&self.process.identity);
             let (is_owner_needed, is_unused) = {
@@ -246,7 +248,7 @@ impl Follower {
                 Some(owner) if is_standby => {
                     self.watch_owner(&replica, owner, is_owner_needed).await
                 }
-                owner => (is_owner_needed || owner == Some(&self.process.identity))
+                owner => (is_owner_needed || !is_sealing && owner == Some(&self.process.identity))
                     .then_some(TakeoverCause::Demand { has_request: false }),
             };
             let result = match cause.filter(|_| result.is_ok() && self.process.is_ready()) {
