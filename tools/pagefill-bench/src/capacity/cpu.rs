@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Also measure the PostgreSQL in this directory, such as /usr/lib/postgresql/15/bin
     #[arg(long, value_name = "DIRECTORY")]
     postgres: Option<PathBuf>,
+    /// Measure only pagefill's commits, not its reads
+    #[arg(long)]
+    skip_reads: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -68,6 +71,7 @@ async fn measure_phase<C: Execute + Send + 'static>(
         "warm-up",
         run_closed_loop(&mut clients, kind, WARM_UP).await,
     );
+    tracing::info!("measuring the {name} phase");
     let (start, initial_seconds) = (Instant::now(), sum_cpu_seconds());
     let samples = run_closed_loop(&mut clients, kind, duration).await;
     let (count, cpu_seconds) = (count_correct(&samples), sum_cpu_seconds() - initial_seconds);
@@ -89,7 +93,7 @@ async fn measure_phase<C: Execute + Send + 'static>(
 pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     let cluster = PinnedCluster::start_cluster(options, &arguments.cluster).await?;
     let duration = arguments.cluster.duration;
-    let mut report = measure_pagefill(&cluster, duration).await?;
+    let mut report = measure_pagefill(&cluster, duration, arguments.skip_reads).await?;
     let Some(binary_directory) = &arguments.postgres else {
         return Ok(report);
     };
@@ -134,7 +138,11 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     Ok(report)
 }
 
-async fn measure_pagefill(cluster: &PinnedCluster, duration: Duration) -> Result<Report> {
+async fn measure_pagefill(
+    cluster: &PinnedCluster,
+    duration: Duration,
+    skips_reads: bool,
+) -> Result<Report> {
     let mut report = Report::default();
     let sum_cpu_seconds = || cluster.racks.iter().map(ServerGroup::sum_cpu_seconds).sum();
     let connect_core = |rank: usize, offset| {
@@ -151,7 +159,8 @@ async fn measure_pagefill(cluster: &PinnedCluster, duration: Duration) -> Result
         anyhow::Ok((tenant.clone(), pool.take_connection()))
     };
     let kind = RequestKind::RowidRead;
-    for (route, offset) in [("local", 0), ("forwarded", 1)] {
+    let routes = [("local", 0), ("forwarded", 1)];
+    for (route, offset) in routes.into_iter().filter(|_| !skips_reads) {
         let clients = (0..READ_CLIENT_COUNT)
             .map(|_| connect_core(0, offset))
             .collect::<Result<_>>()?;
