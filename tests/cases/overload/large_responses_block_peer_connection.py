@@ -17,12 +17,7 @@ from harness import BugFound, Case, RequestError, Resources, run_case
 
 CASES = [
     Case(bug=257, flags="--megabits 100"),
-    Case(
-        bug=257,
-        flags="--megabits 100 --requests --readers 4 --latency",
-        expected_failure=r"expected the other tenants' requests within 2 s",
-        intermittent="the delay depends on how the responses overlap",
-    ),
+    Case(bug=257, flags="--megabits 100 --requests --readers 4 --latency"),
 ]
 
 RESOURCES = Resources(seconds=90, memory_gib=3)

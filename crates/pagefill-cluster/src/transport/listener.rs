@@ -2,22 +2,21 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use tokio::{
     io::AsyncReadExt,
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::mpsc,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::transport::{
     Lane, MessageHandler,
-    framing::{GO_AWAY_CALL_ID, exchange_frames, interleave_replies},
-    socket::configure_stream,
+    framing::{ABORT_FLAG, Framing, GO_AWAY_HEADER, Incoming, exchange_frames},
+    send_queue::SendQueue,
+    socket::{add_read_buffer, configure_stream},
     tcp::{CONNECT_TIMEOUT, DRAIN_TIMEOUT, TcpTransport},
-    tls::KeyId,
+    tls::{KeyId, get_framing},
 };
 
 impl TcpTransport {
@@ -49,12 +48,12 @@ impl TcpTransport {
         data_runtime: Handle,
     ) -> io::Result<()> {
         let is_control = timeout(CONNECT_TIMEOUT, stream.read_u8()).await?? == Lane::Control as u8;
-        let runtime = match is_control {
-            true => self.control_runtime.clone(),
-            false => data_runtime,
+        let (lane, runtime) = match is_control {
+            true => (Lane::Control, self.control_runtime.clone()),
+            false => (Lane::Data, data_runtime),
         };
         runtime
-            .spawn(self.serve_connection(stream.into_std()?, handler))
+            .spawn(self.serve_connection(stream.into_std()?, lane, handler))
             .await?
     }
 
@@ -89,6 +88,7 @@ impl TcpTransport {
     async fn serve_connection(
         self: Arc<Self>,
         stream: std::net::TcpStream,
+        lane: Lane,
         handler: Arc<impl MessageHandler>,
     ) -> io::Result<()> {
         let mut stream = TcpStream::from_std(stream)?;
@@ -97,26 +97,35 @@ impl TcpTransport {
         let keys = self.keys.list_keys();
         // With any other key the handshake fails, which tells the client to try its next one.
         let key = keys.iter().find(|key| key.id == key_id).unwrap_or(&keys[0]);
-        let stream = timeout(CONNECT_TIMEOUT, key.acceptor.accept(stream)).await??;
-        let (reply_sender, replies) = mpsc::unbounded_channel();
+        let handshake = key.acceptor.accept(add_read_buffer(stream, lane));
+        let stream = timeout(CONNECT_TIMEOUT, handshake).await??;
+        let (framing, replies) = (get_framing(stream.get_ref().1), Arc::<SendQueue>::default());
         // Dropping a call ends its lease, so the requests of a killed server commit nothing more.
         let closed = CancellationToken::new();
         let _close_guard = closed.clone().drop_guard();
-        let handle_message = |call_id, message| {
-            let (reply, reply_sender) = (handler.answer_message(message), reply_sender.clone());
-            tokio::spawn(closed.child_token().run_until_cancelled_owned(async move {
-                _ = reply_sender.send((call_id, reply.await))
-            }));
+        let receive = |incoming| match incoming {
+            Incoming::Message(call_id, message) => {
+                let (reply, replies) = (handler.answer_message(message), replies.clone());
+                let connection = closed.clone();
+                tokio::spawn(closed.child_token().run_until_cancelled_owned(async move {
+                    match (replies.push_message(call_id, reply.await), framing) {
+                        (Ok(()), _) => {}
+                        (Err(_), Framing::Version3) => replies.push_signal(call_id | ABORT_FLAG),
+                        (Err(_), Framing::Version2) => connection.cancel(),
+                    }
+                }));
+            }
+            Incoming::Abort(call_id) => _ = replies.remove_message(call_id),
+            Incoming::Fragment(_) | Incoming::GoAway => {}
         };
-        let outgoing = interleave_replies(replies);
         let drain = async {
             key.retired.cancelled().await;
-            _ = reply_sender.send((GO_AWAY_CALL_ID, Bytes::new()));
+            replies.push_signal(GO_AWAY_HEADER);
             sleep(DRAIN_TIMEOUT).await;
         };
         tokio::select! {
-            result = exchange_frames(stream, outgoing, handle_message) => result,
-            () = drain => Ok(()),
+            result = exchange_frames(stream, &replies, true, receive) => result,
+            _ = closed.run_until_cancelled(drain) => Ok(()),
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Carries bytes between servers that have a cluster key in common.
 
 mod framing;
+mod link;
 mod listener;
+mod send_queue;
 pub(crate) mod socket;
 pub(crate) mod tcp;
 pub(crate) mod tls;
@@ -29,6 +31,9 @@ pub enum CallError {
 }
 
 /// Delivers each message at most once, to the `MessageHandler` of the server at an address.
+///
+/// A message may overtake those of calls that are still awaited, but not that of a call that was
+/// dropped: such a message arrives before all later ones, or never.
 #[async_trait]
 pub trait Transport: Send + Sync {
     async fn call(&self, address: &str, lane: Lane, message: Bytes) -> Result<Bytes, CallError>;

@@ -2,11 +2,19 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::{
+    io::BufReader,
+    net::{TcpListener, TcpSocket, TcpStream},
+};
 
 use crate::transport::{Lane, PING_TIMEOUT};
 
 const LISTEN_BACKLOG: u32 = 4096;
+/// The kernel takes no more than this beyond what is in flight, since nothing can overtake its queue.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The TLS library alone would read 4 KiB with each system call.
+const DATA_READ_BUFFER_BYTES: usize = 64 << 10;
+const CONTROL_READ_BUFFER_BYTES: usize = 1 << 10;
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// A data connection is closed once the peer's kernel has acknowledged nothing for this long.
 /// It exceeds `PING_TIMEOUT` plus `DATA_KEEPALIVE_TIME`, so it ends no connection that pings would keep.
@@ -29,9 +37,17 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(super) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = socket2::SockRef::from(stream);
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     // Both ends need it: only the accepting one can detect that replies alone are dropped.
     socket.set_tcp_user_timeout(Some(DATA_USER_TIMEOUT))?;
     socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME))
+}
+
+pub(super) fn add_read_buffer(stream: TcpStream, lane: Lane) -> BufReader<TcpStream> {
+    match lane {
+        Lane::Control => BufReader::with_capacity(CONTROL_READ_BUFFER_BYTES, stream),
+        Lane::Data => BufReader::with_capacity(DATA_READ_BUFFER_BYTES, stream),
+    }
 }
 
 /// A ping succeeds on either lane, so its timeout never closes a connection that fails alone.

@@ -7,44 +7,31 @@ use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncWriteExt, BufReader},
     net::TcpStream,
     runtime::Handle,
-    sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
 use tokio_rustls::{client::TlsStream, rustls::pki_types::ServerName};
-use tokio_util::sync::CancellationToken;
 
 use crate::transport::{
     CallError, Lane, Transport,
-    framing::{ACCEPTS_FRAGMENTS_FLAG, GO_AWAY_CALL_ID, PartialReplies, exchange_frames},
-    socket::{configure_stream, set_lane_timeouts},
-    tls::{KeyProvider, PeerKey, SERVER_NAME},
+    link::Link,
+    socket::{add_read_buffer, configure_stream, set_lane_timeouts},
+    tls::{KeyProvider, PeerKey, SERVER_NAME, get_framing},
 };
 
-pub(super) const FRAGMENT_BYTES: usize = 64 << 10;
 /// The calls in flight on a connection whose key was retired have this long to finish.
 pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
-type ReplySender = oneshot::Sender<Result<Bytes, CallError>>;
-type Call = (Bytes, ReplySender);
-
-struct Link {
-    calls: mpsc::UnboundedSender<Call>,
-    /// Cancelled when the link takes no more calls.
-    draining: CancellationToken,
-    closing: CancellationToken,
-}
-
 pub(crate) struct TcpTransport {
     pub(super) keys: Arc<dyn KeyProvider>,
     pub(super) control_runtime: Handle,
-    links: Mutex<HashMap<(String, Lane), Link>>,
+    /// By lane and address.
+    links: [Mutex<HashMap<String, Arc<Link>>>; 2],
 }
 
 /// Connects with the newest key that the peer has too.
@@ -52,7 +39,7 @@ async fn connect(
     keys: &dyn KeyProvider,
     address: &str,
     lane: Lane,
-) -> io::Result<(TlsStream<TcpStream>, PeerKey)> {
+) -> io::Result<(TlsStream<BufReader<TcpStream>>, PeerKey)> {
     let mut keys = keys.list_keys().into_iter();
     loop {
         let key = keys.next().ok_or(io::ErrorKind::InvalidData)?;
@@ -64,7 +51,11 @@ async fn connect(
         let preamble = [&[lane as u8][..], &key.id.0.to_be_bytes()].concat();
         stream.write_all(&preamble).await?;
         let name = ServerName::try_from(SERVER_NAME).expect("the name is valid");
-        match key.connector.connect(name, stream).await {
+        match key
+            .connector
+            .connect(name, add_read_buffer(stream, lane))
+            .await
+        {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && keys.len() > 0 => {}
             result => return Ok((result?, key)),
         }
@@ -82,44 +73,16 @@ pub(crate) async fn has_common_key(keys: &dyn KeyProvider, address: &str) -> Opt
     }
 }
 
-async fn run_link(
-    keys: Arc<dyn KeyProvider>,
-    address: String,
-    lane: Lane,
-    mut calls: mpsc::UnboundedReceiver<Call>,
-    draining: CancellationToken,
-) {
-    let pending = Mutex::new(HashMap::<u64, ReplySender>::new());
+async fn run_link(keys: Arc<dyn KeyProvider>, address: String, lane: Lane, link: Arc<Link>) {
     let result = async {
         let (stream, key) = timeout(CONNECT_TIMEOUT, connect(&*keys, &address, lane)).await??;
-        let (mut call_id, mut partial_replies) =
-            (ACCEPTS_FRAGMENTS_FLAG, PartialReplies::default());
-        let outgoing = futures::stream::poll_fn(|context| calls.poll_recv(context)).filter_map(
-            |(message, reply)| {
-                call_id += 1;
-                let is_awaited = !reply.is_closed();
-                pending
-                    .lock()
-                    .extend(is_awaited.then_some((call_id, reply)));
-                std::future::ready(is_awaited.then_some((call_id, message)))
-            },
-        );
-        let outgoing = outgoing.chain(futures::stream::pending());
-        let exchange = exchange_frames(stream, outgoing, |call_id, frame| {
-            if call_id == GO_AWAY_CALL_ID {
-                draining.cancel();
-            } else if let Some(reply) = partial_replies.add_frame(call_id, frame)
-                && let Some(sender) = pending.lock().remove(&call_id)
-            {
-                _ = sender.send(Ok(reply));
-            }
-        });
+        let framing = get_framing(stream.get_ref().1);
         let drain = async {
-            draining.run_until_cancelled(key.retired.cancelled()).await;
-            draining.cancel();
+            (link.draining.run_until_cancelled(key.retired.cancelled())).await;
+            link.draining.cancel();
             sleep(DRAIN_TIMEOUT).await;
         };
-        tokio::select! { result = exchange => result, () = drain => Ok(()) }
+        tokio::select! { result = link.exchange_calls(stream, framing) => result, () = drain => Ok(()) }
     };
     match result.await {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -130,10 +93,6 @@ async fn run_link(
             );
         }
         result => tracing::debug!(address, ?result, "a peer connection ended"),
-    }
-    calls.close();
-    while let Ok((_, reply)) = calls.try_recv() {
-        _ = reply.send(Err(CallError::NotSent));
     }
 }
 
@@ -149,50 +108,37 @@ impl TcpTransport {
         Ok(Self {
             keys,
             control_runtime,
-            links: Mutex::default(),
+            links: Default::default(),
         })
     }
 
-    fn open_link(&self, address: &str, lane: Lane) -> Link {
-        let (calls, receiver) = mpsc::unbounded_channel();
-        let (draining, closing) = (CancellationToken::new(), CancellationToken::new());
+    /// Returns the link that takes new calls, and opens one if there is none.
+    fn get_link(&self, address: &str, lane: Lane) -> Arc<Link> {
+        let mut links = self.links[lane as usize].lock();
+        if let Some(link) = (links.get(address)).filter(|link| !link.draining.is_cancelled()) {
+            return link.clone();
+        }
         let runtime = match lane {
             Lane::Control => self.control_runtime.clone(),
             Lane::Data => Handle::current(),
         };
-        let (keys, address) = (self.keys.clone(), address.to_owned());
-        let task = run_link(keys, address, lane, receiver, draining.clone());
-        runtime.spawn(closing.clone().run_until_cancelled_owned(task));
-        Link {
-            calls,
-            draining,
-            closing,
-        }
+        let link = Arc::new(Link::default());
+        let task = run_link(self.keys.clone(), address.to_owned(), lane, link.clone());
+        runtime.spawn(link.clone().run_until_closed(task));
+        links.insert(address.to_owned(), link.clone());
+        link
     }
 }
 
 #[async_trait]
 impl Transport for TcpTransport {
     async fn call(&self, address: &str, lane: Lane, message: Bytes) -> Result<Bytes, CallError> {
-        let (reply_sender, reply) = oneshot::channel();
-        {
-            let mut links = self.links.lock();
-            let key = (address.to_owned(), lane);
-            let is_ending = |link: &Link| link.calls.is_closed() || link.draining.is_cancelled();
-            if links.get(&key).is_none_or(is_ending) {
-                links.insert(key.clone(), self.open_link(address, lane));
-            }
-            links[&key]
-                .calls
-                .send((message, reply_sender))
-                .map_err(|_| CallError::NotSent)?;
-        }
-        reply.await.unwrap_or(Err(CallError::Lost))
+        self.get_link(address, lane).call(message).await
     }
 
     fn disconnect(&self, address: &str) {
-        for lane in [Lane::Control, Lane::Data] {
-            if let Some(link) = self.links.lock().remove(&(address.to_owned(), lane)) {
+        for links in &self.links {
+            if let Some(link) = links.lock().remove(address) {
                 link.closing.cancel();
             }
         }
@@ -201,15 +147,67 @@ impl Transport for TcpTransport {
 
 #[cfg(test)]
 mod tests {
-    use tokio::{io::AsyncReadExt, net::TcpListener};
+    use futures::future::try_join_all;
+    use tokio::{io::AsyncReadExt, net::TcpListener, sync::mpsc};
 
     use super::*;
-    use crate::transport::tls::{ClusterKey, KeyId};
+    use crate::transport::{
+        MessageHandler,
+        tls::{ClusterKey, KeyId, PROTOCOLS},
+    };
 
     impl KeyProvider for PeerKey {
         fn list_keys(&self) -> Vec<PeerKey> {
             vec![self.clone()]
         }
+    }
+
+    fn create_key(protocols: &[&[u8]]) -> Arc<PeerKey> {
+        let key = ClusterKey {
+            id: KeyId(1),
+            peer_secret: [1; 32],
+            token_public_key: Vec::new(),
+        };
+        Arc::new(PeerKey::with_protocols(&key, protocols).unwrap())
+    }
+
+    /// Echoes each message, and reports its length on arrival.
+    struct EchoHandler(mpsc::UnboundedSender<usize>);
+
+    impl MessageHandler for EchoHandler {
+        fn answer_message(&self, message: Bytes) -> impl Future<Output = Bytes> + Send + use<> {
+            self.0.send(message.len()).unwrap();
+            std::future::ready(message)
+        }
+    }
+
+    /// Starts calls with messages of `lengths` in order. Returns the lengths in order of arrival.
+    async fn echo_messages(server_protocols: &[&[u8]], lengths: &[usize]) -> Vec<usize> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (sender, mut arrivals) = mpsc::unbounded_channel();
+        let server = Arc::new(TcpTransport::new(create_key(server_protocols)).unwrap());
+        server.serve(listener, EchoHandler(sender).into()).unwrap();
+        let client = TcpTransport::new(create_key(&PROTOCOLS)).unwrap();
+        let create_message =
+            |length: &usize| Bytes::from_iter((0..*length).map(|_| fastrand::u8(..)));
+        let messages = Vec::from_iter(lengths.iter().map(create_message));
+        let calls =
+            (messages.iter()).map(|message| client.call(&address, Lane::Data, message.clone()));
+        assert!(try_join_all(calls).await.unwrap() == messages);
+        std::iter::from_fn(|| arrivals.try_recv().ok()).collect()
+    }
+
+    #[tokio::test]
+    async fn small_requests_overtake_a_large_one() {
+        let arrivals = echo_messages(&PROTOCOLS, &[3_000_000, 200_000, 10]).await;
+        assert_eq!(arrivals, [10, 200_000, 3_000_000]);
+    }
+
+    #[tokio::test]
+    async fn requests_to_an_earlier_release_are_whole() {
+        let arrivals = echo_messages(&PROTOCOLS[1..], &[3_000_000, 200_000, 10]).await;
+        assert_eq!(arrivals, [3_000_000, 10, 200_000]);
     }
 
     #[derive(Clone, Copy, PartialEq)]
@@ -227,12 +225,7 @@ mod tests {
 
     /// Calls, on the data lane, a server that echoes the request after 9 s.
     async fn call_slow_server(loss: PacketLoss) -> Result<Bytes, CallError> {
-        let key = ClusterKey {
-            id: KeyId(1),
-            peer_secret: [1; 32],
-            token_public_key: Vec::new(),
-        };
-        let key = Arc::new(PeerKey::new(&key).unwrap());
+        let key = create_key(&PROTOCOLS);
         let acceptor = key.acceptor.clone();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
