@@ -296,7 +296,7 @@ impl Registration {
         if (listing.iter()).any(|(_, record)| record.identity == self.process.identity) {
             self.versions.raise_write_version(&listing).await?;
             self.expire_records(listing).await?;
-        } else if !self.process.is_draining() {
+        } else if !self.process.draining.is_cancelled() {
             self.register().await?;
             self.notify_members(Message::Join).await;
         }

@@ -80,6 +80,15 @@ impl Drain {
 
     pub async fn release_tenants(self: &Arc<Self>) -> Result<(), RequestError> {
         self.process.draining.cancel();
+        self.hand_over_tenants().await
+    }
+
+    pub fn has_tenants(&self) -> bool {
+        !self.replicas.list_owners().is_empty()
+    }
+
+    /// The caller has made this server refuse new tenants.
+    pub async fn hand_over_tenants(self: &Arc<Self>) -> Result<(), RequestError> {
         let mut result = Ok(());
         for _ in 0..MAX_DRAIN_ROUND_COUNT {
             // A takeover that began before the drain finishes first.

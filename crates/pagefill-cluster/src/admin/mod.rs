@@ -4,6 +4,7 @@ pub(crate) mod drain;
 pub(crate) mod owner_operations;
 mod restore;
 pub(crate) mod servers;
+pub(crate) mod slow_server;
 mod tenant_list;
 mod tenant_settings;
 pub(crate) mod tenant_status;

@@ -49,6 +49,8 @@ pub(crate) enum Message {
     PollChallenge {
         echoed: u64,
     },
+    /// `Response::Done` says that the receiver is fast and has room for a slow server's tenants.
+    CheckSpeed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,7 +15,8 @@ use pagefill_store::Store;
 use crate::{
     admin::{
         drain::Drain, owner_operations::OwnerOperations, servers::ServerCommands,
-        tenant_status::StatusReports, tenants::TenantCommands, usage::UsageReports,
+        slow_server::SlowServerWatch, tenant_status::StatusReports, tenants::TenantCommands,
+        usage::UsageReports,
     },
     balancing::Balancer,
     error::{RequestError, StartError},
@@ -129,6 +130,13 @@ impl Node {
             .serve(listener, node.clone())
             .map_err(|error| reject(error.to_string()))?;
         node.join().await?;
+        (node.process.start_speed_probe()).map_err(|error| StartError::DataDirectory {
+            path: options.data_dir.clone(),
+            cause: error.to_string(),
+        })?;
+        let watch =
+            SlowServerWatch::new(node.process.clone(), node.peers.clone(), node.drain.clone());
+        node.process.spawn(watch.run_checks());
         Ok(node)
     }
 

@@ -38,7 +38,7 @@ pub(crate) struct Peers {
     process: Arc<Process>,
     dispatcher: Weak<dyn Dispatcher>,
     transport: Arc<dyn Transport>,
-    registry: Arc<Registry>,
+    pub registry: Arc<Registry>,
     pub leases: Arc<LeaseTable>,
     detection: Mutex<Detection>,
     /// Keyed by incarnation and threshold.

@@ -4,6 +4,7 @@
 //! asks for tenants when it has spare disk space or less than its share.
 
 pub mod domains;
+pub mod slowness;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 

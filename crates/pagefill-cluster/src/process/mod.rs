@@ -3,8 +3,16 @@
 mod bucket_lease;
 pub(crate) mod data_directory;
 pub(crate) mod repair_budget;
+pub(crate) mod speed_probe;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use pagefill_format::{NodeIdentity, TenantName};
 use pagefill_store::Store;
@@ -15,7 +23,7 @@ use crate::{
     error::StartError,
     options::NodeOptions,
     placement::domains::format_location,
-    process::{bucket_lease::BucketLease, repair_budget::RepairBudget},
+    process::{bucket_lease::BucketLease, repair_budget::RepairBudget, speed_probe::SpeedProbe},
 };
 
 pub(crate) struct Process {
@@ -24,6 +32,9 @@ pub(crate) struct Process {
     pub store: Store,
     pub bucket_lease: BucketLease,
     pub repair_budget: RepairBudget,
+    pub speed_probe: SpeedProbe,
+    /// While set, this server acts as a draining one.
+    pub is_slow: AtomicBool,
     pub started_at: Instant,
     pub joined: CancellationToken,
     pub draining: CancellationToken,
@@ -45,6 +56,8 @@ impl Process {
             bucket_lease: BucketLease::new(&store)?,
             store,
             repair_budget: RepairBudget::default(),
+            speed_probe: SpeedProbe::default(),
+            is_slow: false.into(),
             started_at: Instant::now(),
             joined: CancellationToken::new(),
             draining: CancellationToken::new(),
@@ -58,7 +71,7 @@ impl Process {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.draining.is_cancelled()
+        self.draining.is_cancelled() || self.is_slow.load(Relaxed)
     }
 
     pub fn is_store_unreachable(&self) -> bool {

@@ -20,6 +20,8 @@ async fn is_closed(cluster: &Cluster, index: usize) -> bool {
 async fn closed_tenant_costs_nothing_even_when_its_owner_is_lost() {
     for durability in LEVELS {
         let cluster = Cluster::start(4, durability).await;
+        // The owner's follower task then runs while the final seal is in flight.
+        (0..4).for_each(|index| cluster.set_put_delay(index, Duration::from_millis(50)));
         cluster.insert_rows(0, 3).await;
         let [owner, standby, witness] = cluster.get_group(0).await;
         sleep(CLOSURE_TIME).await;

@@ -1,0 +1,139 @@
+//! Decides whether a server is so much slower than the others that it must hand its tenants over.
+//! It performs no I/O and reads no clock.
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+/// A server is slow once this many samples in a row are.
+const SLOW_SAMPLE_COUNT: usize = 6;
+/// It has recovered once this many in a row are not.
+const RECOVERY_SAMPLE_COUNT: usize = 120;
+const MAX_WAKEUP_DELAY: Duration = Duration::from_millis(25);
+const MAX_READ_DURATION: Duration = Duration::from_millis(100);
+/// A process that uses more of its cores than this causes its own delays, and its tenants would
+/// cause them elsewhere too.
+const MAX_STARVED_CPU_SHARE: f32 = 0.25;
+/// A server that uses more of its cores than this has no room for a slow server's tenants.
+const MAX_HEALTHY_CPU_SHARE: f32 = 0.8;
+/// The delays of a healthy server are at least this many times below the limits.
+const HEALTHY_MARGIN: u32 = 5;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SpeedSample {
+    /// How late a sleeping thread woke up.
+    pub wakeup_delay: Duration,
+    /// Of one block of the data directory's disk.
+    pub read_duration: Duration,
+    /// The fraction of its cores that the process used.
+    pub cpu_share: f32,
+}
+
+impl SpeedSample {
+    fn is_slow(&self) -> bool {
+        self.read_duration > MAX_READ_DURATION
+            || self.wakeup_delay > MAX_WAKEUP_DELAY && self.cpu_share < MAX_STARVED_CPU_SHARE
+    }
+
+    fn is_healthy(&self) -> bool {
+        self.read_duration * HEALTHY_MARGIN < MAX_READ_DURATION
+            && self.wakeup_delay * HEALTHY_MARGIN < MAX_WAKEUP_DELAY
+            && self.cpu_share < MAX_HEALTHY_CPU_SHARE
+    }
+}
+
+/// A server's samples, the newest first.
+#[derive(Default)]
+pub struct SpeedHistory(VecDeque<SpeedSample>);
+
+impl SpeedHistory {
+    pub fn record_sample(&mut self, sample: SpeedSample) {
+        self.0.truncate(RECOVERY_SAMPLE_COUNT - 1);
+        self.0.push_front(sample);
+    }
+
+    pub fn get_last_sample(&self) -> Option<SpeedSample> {
+        self.0.front().copied()
+    }
+
+    fn count_recent_samples(&self, test: fn(&SpeedSample) -> bool) -> usize {
+        let samples = self.0.iter().take(SLOW_SAMPLE_COUNT);
+        samples.filter(|sample| test(sample)).count()
+    }
+
+    /// Returns whether the server could serve a slow server's tenants much better.
+    pub fn is_healthy(&self) -> bool {
+        2 * self.count_recent_samples(SpeedSample::is_healthy) > SLOW_SAMPLE_COUNT
+    }
+
+    /// A server that `was_slow` stays so for long, so that its tenants do not move back and forth.
+    pub fn is_slow(&self, was_slow: bool) -> bool {
+        match was_slow {
+            true => self.0.iter().any(SpeedSample::is_slow),
+            false => self.count_recent_samples(SpeedSample::is_slow) == SLOW_SAMPLE_COUNT,
+        }
+    }
+}
+
+/// Returns whether a slow server may hand its tenants over, given how many of `peer_count` sampled
+/// servers are healthy and accept tenants. So no more than about a quarter of a cluster does that.
+pub fn may_shed_tenants(healthy_count: usize, peer_count: usize, is_shedding: bool) -> bool {
+    let min_quarter_count = if is_shedding { 2 } else { 3 };
+    healthy_count > 0 && 4 * healthy_count >= min_quarter_count * peer_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_samples(
+        history: &mut SpeedHistory,
+        count: usize,
+        delays_ms: [u64; 2],
+        cpu_share: f32,
+    ) {
+        let [wakeup_delay, read_duration] = delays_ms.map(Duration::from_millis);
+        let sample = SpeedSample {
+            wakeup_delay,
+            read_duration,
+            cpu_share,
+        };
+        (0..count).for_each(|_| history.record_sample(sample));
+    }
+
+    #[test]
+    fn only_a_lasting_delay_from_outside_is_slow() {
+        for (count, delays_ms, cpu_share, expected) in [
+            (6, [0, 300], 0.9, true),
+            (6, [60, 0], 0.05, true),
+            (6, [60, 0], 0.9, false),
+            (5, [5000, 5000], 0.0, false),
+        ] {
+            let mut history = SpeedHistory::default();
+            record_samples(&mut history, 10, [0, 0], 0.1);
+            record_samples(&mut history, count, delays_ms, cpu_share);
+            assert_eq!(history.is_slow(false), expected, "{delays_ms:?}");
+            assert!(!history.is_healthy());
+        }
+    }
+
+    #[test]
+    fn recovery_takes_longer_than_detection() {
+        let mut history = SpeedHistory::default();
+        record_samples(&mut history, 6, [0, 300], 0.1);
+        record_samples(&mut history, 119, [0, 0], 0.1);
+        assert!(history.is_slow(true));
+        record_samples(&mut history, 1, [0, 0], 0.1);
+        assert!(!history.is_slow(true) && history.is_healthy());
+    }
+
+    #[test]
+    fn busy_or_slow_cluster_moves_nothing() {
+        let mut history = SpeedHistory::default();
+        record_samples(&mut history, 6, [0, 0], 0.9);
+        assert!(!history.is_healthy());
+        assert!(may_shed_tenants(2, 2, false) && may_shed_tenants(9, 12, false));
+        assert!(!may_shed_tenants(1, 2, false) && !may_shed_tenants(8, 12, false));
+        assert!(may_shed_tenants(1, 2, true) && !may_shed_tenants(0, 0, true));
+    }
+}
