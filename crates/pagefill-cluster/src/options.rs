@@ -14,6 +14,8 @@ use crate::{transport::PING_TIMEOUT, version::VersionRange};
 pub enum Mechanism {
     /// Sending small urgent store requests twice.
     Duplicates,
+    /// Running short requests on the thread that has received them.
+    Inline,
     /// Run-ahead and read-ahead.
     RunAhead,
     /// The delay-driven window of background reads.

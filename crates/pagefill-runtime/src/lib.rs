@@ -1,6 +1,7 @@
 //! Concurrency primitives that know nothing of databases or clusters.
 
 mod byte_budget;
+pub mod inline;
 mod next_flight;
 mod retry;
 mod single_flight;

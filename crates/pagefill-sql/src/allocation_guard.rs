@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use pagefill_runtime::inline;
+
 /// The stack of every thread that may use a connection. Its pages are not touched until needed.
 ///
 /// SQLite builds a deep structure by a recursion that allocates, and so stops at
@@ -17,6 +19,8 @@ const MAX_ALLOCATING_STACK_BYTES: usize = 8 << 20;
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(100);
 /// The clock is read each time that this much was allocated.
 const BYTES_PER_CLOCK_CHECK: usize = 64 << 10;
+/// Some functions take quadratic time in a value, and cannot be interrupted.
+const MAX_INLINE_ALLOCATION_BYTES: usize = 24 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Refusal {
@@ -50,6 +54,9 @@ fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
 /// Returns whether SQLite's allocator may give this thread `byte_count` bytes.
 pub fn admit_allocation(byte_count: usize) -> bool {
     let stack_address = (&raw const byte_count).addr();
+    if byte_count > MAX_INLINE_ALLOCATION_BYTES && inline::is_abortable() {
+        return !inline::deny_blocking();
+    }
     update_state(|state| {
         state.stack_base = state.stack_base.max(stack_address);
         if state.stack_base - stack_address > MAX_ALLOCATING_STACK_BYTES {
@@ -67,6 +74,7 @@ pub fn admit_allocation(byte_count: usize) -> bool {
                 state.refusal = Some(Refusal::Timeout);
                 return false;
             }
+            return inline::check_budget();
         }
         true
     })

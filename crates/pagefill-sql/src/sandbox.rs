@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use pagefill_hrana::Error;
+use pagefill_runtime::inline;
 use pagefill_scratch::FileCallMonitor;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
@@ -138,9 +139,10 @@ impl Sandbox {
                 self.activity,
                 Activity::Internal | Activity::TransactionControl
             )
-            && (self
-                .deadline
-                .is_some_and(|deadline| Instant::now() >= deadline)
+            && (!inline::check_budget()
+                || self
+                    .deadline
+                    .is_some_and(|deadline| Instant::now() >= deadline)
                 || self
                     .should_stop
                     .as_ref()

@@ -63,6 +63,9 @@ impl TemporaryFile {
         new_length: u64,
         modify: impl FnOnce(&VerifiedFile) -> io::Result<()>,
     ) -> io::Result<()> {
+        if pagefill_runtime::inline::deny_blocking() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         let result = self.space.extend_to(new_length).and_then(|()| {
             let file = (self.file.take()).map_or_else(VerifiedFile::create_unlinked, Ok)?;
             modify(self.file.insert(file))

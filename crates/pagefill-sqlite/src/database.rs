@@ -1,12 +1,16 @@
 //! Connections to one volume, and the execution of a request on one of them.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use pagefill_format::Txid;
 use pagefill_hrana::StreamResult;
+use pagefill_runtime::inline::{InlineAbort, run_inline};
 use pagefill_sql::{Access, HeapReserveScope, Limits, Session, set_temporary_file_tenant};
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Snapshot, Volume};
@@ -96,6 +100,11 @@ impl WriteAccess {
         *self.holder.lock() = file;
     }
 
+    /// Returns the lock if it is free and nobody waits for it.
+    pub fn try_lock(&self) -> Option<WriteGuard> {
+        self.lock.clone().try_lock_owned().ok()
+    }
+
     /// Waits, in arrival order, until no other transaction writes.
     pub async fn lock(&self) -> Result<WriteGuard, FileError> {
         self.release_overdue_holder();
@@ -137,8 +146,9 @@ pub struct Database {
 }
 
 pub struct Connection {
-    /// Boxed, as futures hold and move many copies of a `Connection`.
+    /// Boxed, because futures hold connections and move them.
     pub session: Box<Session>,
+    inline_budget: Option<Duration>,
     file: Arc<Mutex<LiveFile>>,
 }
 
@@ -156,6 +166,8 @@ pub struct Execution {
     /// The request was aborted at a miss, or another writer committed while it had yielded the lock.
     /// It had no effect, and must run again on a new stream.
     pub is_discarded: bool,
+    /// Why an inline request was discarded, unless that was a miss.
+    pub inline_abort: Option<InlineAbort>,
     pub misses: MissStatistics,
 }
 
@@ -216,12 +228,15 @@ impl Database {
         }
     }
 
+    pub fn take_idle_connection(&self) -> Option<Connection> {
+        let generation = self.volume.get_generation();
+        std::iter::from_fn(|| self.idle_connections.lock().pop())
+            .find(|connection| connection.file.lock().generation == generation)
+    }
+
     /// Returns an idle connection or opens one, which may block on a missing schema page.
     pub fn acquire_connection(&self) -> Result<Connection, FileError> {
-        let generation = self.volume.get_generation();
-        let idle = std::iter::from_fn(|| self.idle_connections.lock().pop())
-            .find(|connection| connection.file.lock().generation == generation);
-        if let Some(connection) = idle {
+        if let Some(connection) = self.take_idle_connection() {
             return Ok(connection);
         }
         self.has_connection.store(true, Relaxed);
@@ -255,8 +270,11 @@ impl Database {
                 let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
                 session.set_data_version_source(Box::new(get_version));
                 session.set_schema_source(file.clone());
-                let session = Box::new(session);
-                Ok(Connection { session, file })
+                Ok(Connection {
+                    session: session.into(),
+                    inline_budget: None,
+                    file,
+                })
             }
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
                 Err(FileError::HeapFull)
@@ -310,7 +328,14 @@ impl Database {
         let _scope = TenantScope::enter(self.volume.get_tenant());
         set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
         connection.session.set_profile(workload.profile);
-        let results = connection.session.execute(&workload.requests, access);
+        let mut execute = || connection.session.execute(&workload.requests, access);
+        let (results, inline_abort) = match connection.inline_budget.take() {
+            Some(budget) => run_inline(budget, execute),
+            None => (execute(), None),
+        };
+        if inline_abort.is_some() {
+            connection.file.lock().lock_state = LockState::Aborted;
+        }
         if connection.file.lock().lock_state == LockState::Aborted {
             // An open transaction would keep the write lock.
             connection.session.reset();
@@ -331,6 +356,7 @@ impl Database {
             dependency_txid: file.dependency.finish_request(depends_on_allocation),
             is_expired: file.is_expired,
             is_discarded: matches!(lock_state, LockState::Aborted | LockState::Overtaken),
+            inline_abort,
             misses: file.misses.reset(None),
         }
     }
@@ -341,6 +367,13 @@ impl Connection {
     /// can run again.
     pub fn allow_abort(&self) {
         self.file.lock().lock_state = LockState::MayAbort;
+    }
+
+    /// Like `allow_abort`, for a request on an async worker thread. It also ends after `budget`, and
+    /// wherever it would wait. It must read nothing after a commit.
+    pub fn allow_inline_run(&mut self, budget: Duration) {
+        self.allow_abort();
+        self.inline_budget = Some(budget);
     }
 
     /// Lets the next request give up the write lock while it waits for a page. That request must be

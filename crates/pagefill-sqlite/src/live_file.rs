@@ -9,6 +9,7 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
+use pagefill_runtime::inline;
 use pagefill_sql::{FileFailure, OverdueCause, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
@@ -99,6 +100,14 @@ pub(crate) struct LiveFile {
     has_failed_read: bool,
     /// Set when the request failed only because the volume or its owner changed under it.
     pub is_expired: bool,
+}
+
+/// Must precede every wait.
+fn prepare_to_block() -> Result<(), FileError> {
+    match inline::deny_blocking() {
+        true => Err(FileError::Aborted),
+        false => Ok(()),
+    }
 }
 
 impl LiveFile {
@@ -263,6 +272,7 @@ impl LiveFile {
             .filter(|access| access.generation == self.generation)
             .ok_or(FileError::NotOwner)?;
         if self.write_guard.is_none() {
+            prepare_to_block()?;
             self.write_guard = Some(block_on(access.lock())?);
             access.set_holder(self.handle.clone());
         }
@@ -299,6 +309,7 @@ impl LiveFile {
 
     /// Waits until the transaction may hold `byte_count` bytes and another page.
     fn reserve_memory(&mut self, byte_count: u64) -> Result<(), FileError> {
+        prepare_to_block()?;
         let reserve = async { timeout(MEMORY_TIMEOUT, self.memory.reserve(byte_count)).await };
         block_on(reserve).map_err(|_| {
             FileError::Refused(format!(
@@ -309,7 +320,7 @@ impl LiveFile {
 
     /// Fails if SQLite has gone on after a failed read.
     fn check_reads(&self) -> Result<(), FileError> {
-        if self.lock_state == LockState::Aborted {
+        if self.lock_state == LockState::Aborted || !inline::check_budget() {
             return Err(FileError::Aborted);
         }
         let error = self.last_error.as_ref().filter(|_| self.has_failed_read);
@@ -397,6 +408,7 @@ impl DatabaseFile for LiveFile {
                             }
                             _ => {}
                         }
+                        prepare_to_block()?;
                         self.misses.fetch_page(page_number)?
                     }
                 }
@@ -478,6 +490,9 @@ impl DatabaseFile for LiveFile {
         let transaction = require_transaction(&mut self.transaction)?;
         let pages = std::mem::take(&mut transaction.written_pages);
         let (snapshot, page_count) = (transaction.snapshot.clone(), transaction.page_count);
+        if !inline::begin_commit() {
+            return Err(FileError::Aborted);
+        }
         self.publish_snapshot(snapshot.clone());
         let change = snapshot
             .commit(pages, page_count)

@@ -57,9 +57,19 @@ fn get_block_offset(block_index: u32) -> u64 {
 
 /// Returns `None` unless the stored block has `digest`.
 fn read_block(file: &File, block_index: u32, digest: u32) -> Option<Block> {
+    read_cached_block(file, false, block_index, digest)
+}
+
+fn read_cached_block(
+    file: &File,
+    is_in_memory: bool,
+    block_index: u32,
+    digest: u32,
+) -> Option<Block> {
     let mut block = EMPTY_BLOCK;
     let (bytes, offset) = (block.as_flattened_mut(), get_block_offset(block_index));
-    (digest != NO_DIGEST && file.read_exact_at(bytes, offset).is_ok()).then_some(())?;
+    (digest != NO_DIGEST && crate::cached_read::read_cached(file, is_in_memory, bytes, offset))
+        .then_some(())?;
     (compute_nonzero_checksum(bytes) == digest).then_some(block)
 }
 
@@ -107,7 +117,12 @@ impl Checksums {
     }
 
     /// A concurrent `store_blocks` can make one call fail, but not the next.
-    pub fn find_checksum(&self, file: &File, page_number: PageNumber) -> Option<u32> {
+    pub fn find_checksum(
+        &self,
+        file: &File,
+        is_in_memory: bool,
+        page_number: PageNumber,
+    ) -> Option<u32> {
         let ((block_index, entry_index), tables) = (locate_entry(page_number), self.tables.read());
         let get_entry = |block: &Block| {
             (block[entry_index] != NO_ENTRY).then(|| u32::from_le_bytes(block[entry_index]))
@@ -122,7 +137,10 @@ impl Checksums {
                 Some((last_key, block)) if *last_key == key => get_entry(block),
                 _ => get_entry(
                     &last_block
-                        .insert((key, read_block(file, block_index, digest)?))
+                        .insert((
+                            key,
+                            read_cached_block(file, is_in_memory, block_index, digest)?,
+                        ))
                         .1,
                 ),
             }

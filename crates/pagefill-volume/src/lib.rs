@@ -5,6 +5,7 @@
 //! fetched from the layers of the base, so a backup page can never replace a newer write.
 
 mod arrival;
+mod cached_read;
 mod checkpoint;
 mod checksums;
 mod descent;

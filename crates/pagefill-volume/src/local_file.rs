@@ -10,7 +10,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     ops::RangeInclusive,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -20,12 +20,14 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{HistoryMark, PageNumber, PageSize, TenantName, envelope::Envelope};
+use pagefill_runtime::inline;
 use pagefill_storage::Writeback;
 use roaring::RoaringBitmap;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    cached_read::{is_in_memory, read_cached},
     checksums::{Checksums, compute_nonzero_checksum},
     file_cache::{FileCache, HandleSlot},
 };
@@ -61,6 +63,7 @@ impl Presence {
 pub(crate) struct Handles {
     pages: Arc<File>,
     checksums: File,
+    is_in_memory: bool,
 }
 
 /// A sync that has begun.
@@ -145,6 +148,9 @@ impl LocalFile {
         if let Some(handles) = &*self.slot.handles.read() {
             return Ok(handles.clone());
         }
+        if inline::is_abortable() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         if !self.has_files.load(Relaxed) {
             return Err(io::ErrorKind::NotFound.into());
         }
@@ -158,6 +164,7 @@ impl LocalFile {
                 .or_else(|_| open(COMPLETE_NAME))?
         };
         let handles = Arc::new(Handles {
+            is_in_memory: is_in_memory(&pages),
             pages: pages.into(),
             checksums: open_file(self.directory.join(CHECKSUMS_NAME), creates_files)?,
         });
@@ -255,13 +262,11 @@ impl LocalFile {
             .step_by(64)
             .take(64)
             .for_each(prefetch_cache_line);
-        let expected = self
-            .checksums
-            .find_checksum(&handles.checksums, page_number);
+        let expected =
+            self.checksums
+                .find_checksum(&handles.checksums, handles.is_in_memory, page_number);
         let offset = self.page_size.to_byte_offset(page_number);
-        // libc's `pread` is a cancellation point, which costs two more atomic operations.
-        let is_read = rustix::io::pread(&handles.pages, &mut *page, offset) == Ok(page.len())
-            || handles.pages.read_exact_at(page, offset).is_ok();
+        let is_read = read_cached(&handles.pages, handles.is_in_memory, page, offset);
         is_read && expected == Some(compute_nonzero_checksum(page))
     }
 

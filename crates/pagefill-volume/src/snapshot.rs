@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use pagefill_format::{PageNumber, TenantName, Txid};
-
+use pagefill_runtime::inline;
 use parking_lot::RwLockReadGuard;
 
 use crate::{Volume, VolumeError, state::State};
@@ -148,6 +148,11 @@ impl Snapshot {
                 self.txid < state.saved_txid,
             );
             drop(state);
+            // The page may only be uncached, or in `TMPDIR`. A blocking thread reads it again.
+            if (is_behind || (is_present && version.is_none())) && inline::is_abortable() {
+                inline::deny_blocking();
+                return Ok(None);
+            }
             // A checkpoint saves a page before it writes it, so this must follow the read of the file.
             if is_behind && self.read_replaced_page(page_number, page)? {
                 version = Some(Txid::ZERO);

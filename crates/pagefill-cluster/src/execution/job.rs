@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, IdempotencyRecord, RequestId, Txid};
 use pagefill_hrana::{PipelineResponse, StreamRequest};
+use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
@@ -50,6 +51,8 @@ pub(crate) struct Job {
 pub(crate) struct Outcome {
     /// The run ended at a miss without any effect. Only `cost` is set.
     pub is_aborted: bool,
+    /// Set if the run ended for another reason than a miss.
+    pub inline_abort: Option<InlineAbort>,
     pub body: Bytes,
     /// A stream with state, and its identifier in the response's baton.
     pub stream: Option<(RequestId, Connection)>,
@@ -106,10 +109,17 @@ impl Job {
             && !self.holds_write_lock()
     }
 
+    /// Like `run`, on a blocking thread. Also measures the CPU time.
+    fn run_on_thread(self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+        let initial_cpu_time = read_thread_cpu_time();
+        let mut outcome = self.run(write_guard)?;
+        outcome.cost.cpu_time_us = (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64;
+        Ok(outcome)
+    }
+
     /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
     pub fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
-        let initial_cpu_time = read_thread_cpu_time();
         let (write_access, write_checks) = (self.owner.as_ref())
             .map(|(owner, request_id)| {
                 let checks = Arc::new(WriteChecks::new(
@@ -125,7 +135,6 @@ impl Job {
         let may_yield = write_guard.is_some()
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
-        let measure_cpu_time_us = || (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64;
         let mut run_count = 0;
         let (connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
@@ -154,9 +163,11 @@ impl Job {
             database.release_connection(connection);
             *write_guard = execution.write_guard;
             if self.may_abort {
-                let mut outcome = Outcome::default();
-                (outcome.is_aborted, outcome.cost.cpu_time_us) = (true, measure_cpu_time_us());
-                return Ok(outcome);
+                return Ok(Outcome {
+                    is_aborted: true,
+                    inline_abort: execution.inline_abort,
+                    ..Outcome::default()
+                });
             }
         };
         let (session, has_changes) = (&connection.session, !execution.changes.is_empty());
@@ -209,6 +220,7 @@ impl Job {
         *write_guard = execution.write_guard;
         Ok(Outcome {
             is_aborted: false,
+            inline_abort: None,
             body,
             stream,
             dependency_txid: execution.dependency_txid,
@@ -216,7 +228,7 @@ impl Job {
             is_expired: execution.is_expired,
             misses: execution.misses,
             cost: ExecutionCost {
-                cpu_time_us: measure_cpu_time_us(),
+                cpu_time_us: 0,
                 read_row_count: row_counts.read_row_count,
                 written_row_count: row_counts.written_row_count,
             },
@@ -233,7 +245,7 @@ impl WriterQueue {
         let writers = std::iter::from_fn(|| self.0.lock().pop_front())
             .filter_map(|writer| writer.lock().take());
         for (job, outcome) in writers.take(MAX_WRITER_BATCH_LENGTH) {
-            _ = outcome.send(job.run(&mut write_guard));
+            _ = outcome.send(job.run_on_thread(&mut write_guard));
             // Without a guard, the job's transaction is still open and has kept the lock, or it has yielded it.
             if write_guard.is_none() || started_at.elapsed() >= MAX_WRITER_BATCH_DURATION {
                 break;
@@ -303,15 +315,19 @@ impl Executor {
                     true => Some(self.admission.acquire_thread(&replica).await),
                     false => None,
                 };
-                run_blocking(move || (job.run(&mut None), permits).0).await?
+                run_blocking(move || (job.run_on_thread(&mut None), permits).0).await?
             }
         };
+        self.record_run(&replica, is_owner, &outcome);
+        Ok(outcome)
+    }
+
+    pub(super) fn record_run(&self, replica: &Replica, is_owner: bool, outcome: &Outcome) {
         let mut cost = outcome.cost;
         // An aborted run is repeated. A follower's may be too, so its rows count with its response.
         if outcome.is_aborted || !is_owner {
             cost.read_row_count = 0;
         }
         self.meter.record_cost(&replica.tenant, cost);
-        Ok(outcome)
     }
 }

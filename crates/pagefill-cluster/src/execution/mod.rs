@@ -5,6 +5,7 @@ mod attempt_handler;
 mod backpressure;
 mod grant;
 mod idempotency;
+mod inline;
 mod job;
 pub(crate) mod metering;
 mod pipeline;

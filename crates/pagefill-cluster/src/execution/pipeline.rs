@@ -161,7 +161,7 @@ pub(crate) async fn wait_for_dependency(
         ))))
     })?;
     match has_committed {
-        true => owner.wait_for_shipping(replica, txid).await,
+        true => Box::pin(owner.wait_for_shipping(replica, txid)).await,
         false => Ok(()),
     }
 }
@@ -172,6 +172,20 @@ impl Executor {
         &self,
         job: Job,
         pipeline: &Pipeline,
+    ) -> Result<Outcome, RequestError> {
+        let has_missed = match self.run_inline(&job, pipeline)? {
+            Some(outcome) if !outcome.is_aborted => return Ok(outcome),
+            outcome => outcome.is_some_and(|outcome| outcome.inline_abort.is_none()),
+        };
+        Box::pin(self.run_on_threads(job, pipeline, has_missed)).await
+    }
+
+    /// `has_missed` says that an earlier run of `job` has ended at a miss.
+    async fn run_on_threads(
+        &self,
+        job: Job,
+        pipeline: &Pipeline,
+        has_missed: bool,
     ) -> Result<Outcome, RequestError> {
         if job.replica.volume.count_missing_pages() == 0 {
             return self.run_job(job).await;
@@ -185,9 +199,11 @@ impl Executor {
             };
             return self.run_prefetched_job(job, misses).await;
         }
-        let outcome = self.run_job(job.create_abortable_copy()).await?;
-        if !outcome.is_aborted {
-            return Ok(outcome);
+        if !has_missed {
+            let outcome = self.run_job(job.create_abortable_copy()).await?;
+            if !outcome.is_aborted {
+                return Ok(outcome);
+            }
         }
         let _permits = self
             .admission
@@ -221,7 +237,11 @@ impl Executor {
             replica.volume.get_generation(),
             replica.volume.get_head_txid(),
         );
-        Ok(match self.run_job(job).await {
+        let result = match self.run_inline(&job, pipeline) {
+            Ok(Some(outcome)) if outcome.inline_abort.is_none() => Ok(outcome),
+            _ => self.run_job(job).await,
+        };
+        Ok(match result {
             Ok(outcome) if outcome.is_aborted => {
                 let permits = self
                     .admission
@@ -281,12 +301,12 @@ impl Executor {
         owner.wait_for_abandoned_writes(&self.peers).await?;
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
         if may_write {
-            owner.wait_for_page_memory(replica).await;
+            Box::pin(owner.wait_for_page_memory(replica)).await;
         }
         if job.needs_write_lock() {
             // `WriteChecks` decides. This lets a predicted write wait without the lock.
             let wait = owner.wait_until_writable(replica);
-            match (replica.overlap_prefetch(Some(&job.workload), wait)).await {
+            match Box::pin(replica.overlap_prefetch(Some(&job.workload), wait)).await {
                 Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
                 result => result?,
             }
@@ -294,7 +314,8 @@ impl Executor {
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
         let may_commit =
             job.holds_write_lock() || (!is_read_only && pipeline.grant.access == Access::ReadWrite);
-        let suspension = OptionFuture::from(may_commit.then(|| owner.suspend_peer_reads()));
+        let suspension =
+            OptionFuture::from(may_commit.then(|| Box::pin(owner.suspend_peer_reads())));
         let writer_guard = match suspension.await.transpose() {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             result => result?,

@@ -47,10 +47,7 @@ impl Executor {
                     )
                     .await?
                 }
-                None => {
-                    self.execute_as_follower(&replica, &pipeline, arrived_at)
-                        .await?
-                }
+                None => Box::pin(self.execute_as_follower(&replica, &pipeline, arrived_at)).await?,
             };
             if let Some(reply) = reply {
                 return Ok(reply);

@@ -1,0 +1,76 @@
+//! Runs a short request on the async worker thread that has it, which saves two thread switches.
+//!
+//! The run ends without any effect where it would wait or take long, and a blocking thread repeats it.
+
+use std::time::{Duration, Instant};
+
+use pagefill_hrana::StreamRequest;
+use pagefill_sql::{Intent, may_read_after_commit};
+
+use crate::{
+    error::RequestError,
+    execution::{
+        Executor,
+        job::{Job, Outcome},
+    },
+    message::Pipeline,
+    options::Mechanism,
+};
+
+/// Other tasks of the worker thread wait this long, and an aborted run wastes this much.
+pub(super) const INLINE_BUDGET: Duration = Duration::from_micros(300);
+const MAX_INLINE_REQUEST_BYTES: usize = 16 << 10;
+
+/// Returns whether a run of `job` can be discarded until its end, and needs no temporary file.
+fn is_repeatable(job: &Job) -> bool {
+    let requests = &job.workload.requests;
+    let uses_spool = |request: &StreamRequest| {
+        matches!(
+            request,
+            StreamRequest::SpoolBatch { .. } | StreamRequest::SpoolDump
+        )
+    };
+    job.connection.is_none()
+        && !requests.iter().any(uses_spool)
+        && (job.workload.intent == Intent::ReadOnly || !may_read_after_commit(requests))
+}
+
+impl Executor {
+    /// Runs a copy of `job`, and meters it. Returns `None` if it did not begin.
+    pub(super) fn run_inline(
+        &self,
+        job: &Job,
+        pipeline: &Pipeline,
+    ) -> Result<Option<Outcome>, RequestError> {
+        let workload = &job.workload;
+        if self.process.options.is_disabled(Mechanism::Inline)
+            || pipeline.requests.get_byte_count() > MAX_INLINE_REQUEST_BYTES
+            || workload.stored_sql.count_sql_bytes(&workload.requests) > MAX_INLINE_REQUEST_BYTES
+            || !is_repeatable(job)
+        {
+            return Ok(None);
+        }
+        let mut write_guard = None;
+        if let Some((owner, _)) = job.owner.as_ref().filter(|_| job.needs_write_lock()) {
+            write_guard = owner.write_access.try_lock();
+            if write_guard.is_none() {
+                return Ok(None);
+            }
+        }
+        // Opening a connection reads the schema.
+        let Some(mut connection) = job.replica.database.take_idle_connection() else {
+            return Ok(None);
+        };
+        connection.allow_inline_run(INLINE_BUDGET);
+        let copy = Job {
+            connection: Some(connection),
+            ..job.create_abortable_copy()
+        };
+        // The run never waits, and a thread's CPU clock would cost two system calls.
+        let started_at = Instant::now();
+        let mut outcome = copy.run(&mut write_guard)?;
+        outcome.cost.cpu_time_us = started_at.elapsed().min(2 * INLINE_BUDGET).as_micros() as u64;
+        self.record_run(&job.replica, job.owner.is_some(), &outcome);
+        Ok(Some(outcome))
+    }
+}
