@@ -11,15 +11,16 @@
 - **Test:** `group_commit::consecutive_slow_writes_release_the_write_lock_to_a_write_by_sql_id`.
 - **Cost:** at most one more transfer of the lock between threads every 20 ms. Not measured.
 
-## Still open
+## A queue of over 8 s
 
 - **Found by:** a model-run check of the fix.
 - **Case:** `tests/cases/overload/write_queue_fails_restore.py`. It is a race, and can pass.
 - **Symptom:** while 40 clients sent writes of 0.5 s, 3 of 8 restores in place and deletions failed with `OVERLOADED`.
   With 24 clients, a write by `sql_id` failed with `SQLITE_BUSY`. SIGTERM succeeded in 9 to 17 s.
 - **Cause:** `Owner::quiesce` waits behind the earlier writers, with their timeout of 8 s.
-- **Not tried:** a longer timeout for that wait. The earlier waiters leave the queue within 8 s.
-- **Expected failure:** `group_commit::expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion`.
+- **Fix:** that wait goes on while the lock changes hands. The earlier waiters leave the queue within 8 s.
+  A write by `sql_id` waits as long as any other write, and reports the timeout as `SQLITE_BUSY`.
+- **Test:** `group_commit::deletion_outlasts_a_write_queue_of_over_8_seconds`.
 
 ## Throughput
 

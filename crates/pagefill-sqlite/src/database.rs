@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -67,6 +67,8 @@ pub struct WriteAccess {
     lock: Arc<tokio::sync::Mutex<()>>,
     /// The file of the latest request that has held `lock`.
     holder: Arc<Mutex<Weak<Mutex<LiveFile>>>>,
+    /// How many waits for `lock` have succeeded.
+    grant_count: Arc<AtomicU64>,
     admission: Option<Arc<dyn WriteAdmission>>,
 }
 
@@ -76,6 +78,7 @@ impl WriteAccess {
             generation: volume.get_generation(),
             lock: Arc::default(),
             holder: Arc::default(),
+            grant_count: Arc::default(),
             admission: None,
         }
     }
@@ -107,10 +110,27 @@ impl WriteAccess {
 
     /// Waits, in arrival order, until no other transaction writes.
     pub async fn lock(&self) -> Result<WriteGuard, FileError> {
-        self.release_overdue_holder();
-        tokio::time::timeout(LOCK_TIMEOUT, self.lock.clone().lock_owned())
-            .await
-            .map_err(|_| FileError::LockTimeout(LOCK_TIMEOUT))
+        self.wait_for_lock(false).await
+    }
+
+    /// Like `lock`, but outlasts the earlier waiters. It fails only if one holder keeps the lock.
+    pub async fn lock_behind_writers(&self) -> Result<WriteGuard, FileError> {
+        self.wait_for_lock(true).await
+    }
+
+    async fn wait_for_lock(&self, outlasts_waiters: bool) -> Result<WriteGuard, FileError> {
+        let mut lock = std::pin::pin!(self.lock.clone().lock_owned());
+        loop {
+            self.release_overdue_holder();
+            let grant_count = self.grant_count.load(Relaxed);
+            if let Ok(guard) = tokio::time::timeout(LOCK_TIMEOUT, &mut lock).await {
+                self.grant_count.fetch_add(1, Relaxed);
+                return Ok(guard);
+            }
+            if !outlasts_waiters || grant_count == self.grant_count.load(Relaxed) {
+                return Err(FileError::LockTimeout(LOCK_TIMEOUT));
+            }
+        }
     }
 
     /// Takes the lock from a statement that is stuck in a function call past its timeout, or in `TMPDIR`, and

@@ -96,7 +96,7 @@ impl Handovers {
         owner
             .wait_for_transactions(RECENT_TRANSACTION_TIMEOUT, Streams::has_recent_transaction)
             .await;
-        let write_guard = owner.write_access.lock().await?;
+        let write_guard = owner.write_access.lock_behind_writers().await?;
         let txid = owner.commits.lock().last_txid;
         match timeout(DURABILITY_TIMEOUT, owner.wait_until_stored(replica, txid)).await {
             Ok(_) => Ok((stream_guard, write_guard)),

@@ -150,9 +150,12 @@ async fn occupy_blocking_thread(previous: Option<oneshot::Sender<()>>) -> onesho
     sender
 }
 
+/// Its value is too large for an inline run.
+const THREAD_WRITE: &str = "INSERT INTO item VALUES (length(randomblob(100000)))";
+
 /// Each batch of 64 writers holds the write lock for 3 s, while it waits for the blocking thread.
 #[test]
-fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() {
+fn deletion_outlasts_a_write_queue_of_over_8_seconds() {
     let delete_behind_writers = async |batch_count: usize| {
         let directory = tempfile::tempdir().unwrap();
         let (_network, nodes) = start_cluster(directory.path(), 1).await;
@@ -164,9 +167,7 @@ fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() 
         let mut writes = JoinSet::new();
         for _ in 0..64 * batch_count {
             let (node, tenant) = (node.clone(), tenant.clone());
-            writes.spawn(async move {
-                execute_sql(&node, &tenant, "INSERT INTO item VALUES (1)").await
-            });
+            writes.spawn(async move { execute_sql(&node, &tenant, THREAD_WRITE).await });
         }
         let run_batches = async move {
             for _ in 0..batch_count {
@@ -192,6 +193,5 @@ fn expected_failure_of_bug_272_write_queue_of_over_8_seconds_fails_a_deletion() 
         (builder.build().unwrap()).block_on(delete_behind_writers(batch_count))
     });
     short_queue_result.unwrap();
-    let error = long_queue_result.expect_err("bug 272 has changed; require success if it is fixed");
-    assert!(error.to_string().contains("write lock for 8s"), "{error}");
+    long_queue_result.unwrap();
 }
