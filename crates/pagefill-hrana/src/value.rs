@@ -43,7 +43,16 @@ impl Value {
     pub fn estimate_bytes(&self) -> u64 {
         let payload_bytes = match self {
             Self::Text { value } => {
-                value.len() + 5 * value.bytes().filter(|byte| *byte < b' ').count()
+                // Sums of one byte compile to vector instructions.
+                let count_controls = |chunk: &[u8]| {
+                    usize::from(chunk.iter().map(|byte| u8::from(*byte < b' ')).sum::<u8>())
+                };
+                value.len()
+                    + 5 * value
+                        .as_bytes()
+                        .chunks(128)
+                        .map(count_controls)
+                        .sum::<usize>()
             }
             Self::RawText { value } | Self::Blob { value } => value.len() / 3 * 4,
             _ => 0,

@@ -5,11 +5,11 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use bytesize::ByteSize;
-use pagefill_hrana::{Col, CommitState, CursorChunk, CursorEntry, Error, Value};
+use pagefill_hrana::{Col, CommitState, CursorChunk, CursorEntry, Error};
 use pagefill_scratch::{SpooledFile, TemporarySpace};
 
 use crate::LostResult;
-use crate::executor::RowSink;
+use crate::executor::{ResultRow, RowSink};
 
 /// A chunk ends with the line that contains this offset. A result that fits uses no file.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -115,9 +115,13 @@ impl RowSink for SpoolWriter {
         });
     }
 
-    fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
+    fn add_row(&mut self, row: ResultRow<'_>) -> Result<(), Error> {
         self.check_space(0)?;
-        self.write_entry(&CursorEntry::Row { row });
+        self.line.clear();
+        self.line.extend_from_slice(br#"{"type":"row","row":"#);
+        row.write_json(&mut self.line)?;
+        self.line.push(b'}');
+        self.finish_line();
         self.failure.clone().map_or(Ok(()), Err)
     }
 }

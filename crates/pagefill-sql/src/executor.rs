@@ -5,19 +5,20 @@ mod arguments;
 mod columns;
 mod program;
 mod quoted_names;
+mod row;
 
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use pagefill_hrana::{Changes, Col, Error, SqlText, Stmt, Value};
+use pagefill_hrana::{Changes, Col, Error, SqlText, Stmt};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
 pub(crate) use self::columns::decode_text;
-pub(crate) use self::program::catch_allocation_failure;
 use self::quoted_names::requote_result_columns;
+pub(crate) use self::row::{ResultRow, catch_allocation_failure, write_json};
 use crate::allocation_guard::HeapReserveScope;
 use crate::alter_column::AlterColumn;
 use crate::counters::CounterOffsets;
@@ -36,7 +37,7 @@ const STATEMENT_CACHE_CAPACITY: usize = 64;
 /// that returns no rows has already committed when its columns are set.
 pub(crate) trait RowSink {
     fn set_columns(&mut self, cols: Vec<Col>);
-    fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error>;
+    fn add_row(&mut self, row: ResultRow<'_>) -> Result<(), Error>;
 }
 
 /// The work that statements have done, also those whose transaction is rolled back.

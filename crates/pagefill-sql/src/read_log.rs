@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use pagefill_hrana::{Changes, Col, Error, Stmt, Value};
 
 use crate::Counters;
-use crate::executor::RowSink;
+use crate::executor::{ResultRow, RowSink};
 
 /// The statements run again under the write lock, which these limits keep to about 10 ms.
 const MAX_BYTES: u64 = 1 << 20;
@@ -107,8 +107,8 @@ impl RowSink for ResultHasher<'_, '_> {
         }
     }
 
-    fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
-        for value in &row {
+    fn add_row(&mut self, row: ResultRow<'_>) -> Result<(), Error> {
+        for value in &row.copy_values()?.0 {
             // A result over the limit is never logged, and so equals none that was.
             if self.byte_count > MAX_BYTES {
                 break;

@@ -1,6 +1,7 @@
 //! One Hrana stream: a connection and the state that its requests share.
 
 mod close;
+mod response;
 mod results;
 mod speculation;
 
@@ -17,6 +18,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 
 use self::close::Position;
+use self::response::EncodedRows;
 use self::results::{check_response_size, estimate_column_bytes};
 use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::executor::{Executor, RowCounts, RowSink, get_single_statement};
@@ -33,6 +35,8 @@ pub struct Session {
     initial_foreign_keys: bool,
     /// Estimated size of the current pipeline's response.
     response_bytes: u64,
+    /// Present from `enable_row_encoding` to `encode_response`.
+    encoded_rows: Option<EncodedRows>,
     /// Where the running statement is in the pipeline.
     position: Position,
     /// The pipeline's successful writes whose transaction has not ended.
@@ -54,6 +58,7 @@ impl Session {
             spool: None,
             is_closed: false,
             response_bytes: 0,
+            encoded_rows: None,
             position: Position::default(),
             uncommitted_writes: Vec::new(),
         })
@@ -168,7 +173,7 @@ impl Session {
     /// a new one, and so must not serve another stream.
     pub fn reset(&mut self) -> bool {
         let is_rolled_back = self.close_stream().is_ok();
-        self.is_closed = false;
+        (self.is_closed, self.encoded_rows) = (false, None);
         self.set_counters(Counters::default());
         let connection = &self.executor.connection;
         is_rolled_back

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, IdempotencyRecord, RequestId, Txid};
-use pagefill_hrana::{PipelineResponse, StreamRequest};
+use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
@@ -136,12 +136,13 @@ impl Job {
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
         let mut run_count = 0;
-        let (connection, execution, row_counts) = loop {
+        let (mut connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
                 None => database.acquire_connection()?,
             };
             connection.session.set_counters(self.baton.counters);
+            connection.session.enable_row_encoding();
             if self.may_abort {
                 connection.allow_abort();
             } else if may_yield && run_count < MAX_YIELD_COUNT {
@@ -193,12 +194,9 @@ impl Job {
             stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch())).zip(stream_id),
             transaction: TransactionState::from_session(session),
         });
-        let response = PipelineResponse {
-            baton: baton.map(|baton| baton.encode()),
-            base_url: None,
-            results: execution.results,
-        };
-        let body = Bytes::from(serde_json::to_vec(&response).expect("a response is valid JSON"));
+        let baton = baton.map(|baton| baton.encode());
+        let body =
+            Bytes::from((connection.session).encode_response(baton.as_deref(), &execution.results));
         if let Some((owner, request_id)) = self.owner.filter(|_| has_changes) {
             let response = (body.len() <= MAX_RECORDED_RESPONSE_BYTES).then(|| body.clone());
             owner.submit_changes(

@@ -1,15 +1,11 @@
 //! Prepares a statement on the current schema, and steps through its rows.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
-use bytesize::ByteSize;
-use pagefill_hrana::{DescribeParam, DescribeResult, Error, Stmt, Value};
-use rusqlite::{Row, Statement, StatementStatus};
+use pagefill_hrana::{DescribeParam, DescribeResult, Error, Stmt};
+use rusqlite::{Statement, StatementStatus};
 
 use super::arguments::bind_arguments;
 use super::columns::get_columns;
-use super::{Executor, RowSink};
-use crate::ClientProfile;
+use super::{Executor, ResultRow, RowSink};
 use crate::alter_column::AlterColumn;
 use crate::lexer::{ParsedStatement, StatementKind};
 use crate::pragma::PragmaKind;
@@ -173,11 +169,11 @@ impl Executor {
                 if stmt.want_rows == Some(false) {
                     Ok(())
                 } else {
-                    sink.add_row(get_values(
+                    sink.add_row(ResultRow {
                         row,
-                        self.limits.max_response_size,
-                        self.profile,
-                    )?)
+                        profile: self.profile,
+                        max_size: self.limits.max_response_size,
+                    })
                 }
             };
             if let Err(error) = emit_row() {
@@ -231,31 +227,4 @@ impl Executor {
             })
         })
     }
-}
-
-/// `rusqlite` panics when SQLite cannot allocate a text. Unwinding any further
-/// would lose track of the commits of the request's earlier statements.
-pub(crate) fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
-    catch_unwind(AssertUnwindSafe(read)).map_err(|_| Error::new("SQLITE_NOMEM", "out of memory"))
-}
-
-/// Stops at `max_size`, because one row can hold 2,000 values of max-value-size each.
-fn get_values(
-    row: &Row<'_>,
-    max_size: ByteSize,
-    profile: ClientProfile,
-) -> Result<Vec<Value>, Error> {
-    let mut row_bytes = 0;
-    (0..row.as_ref().column_count())
-        .map(|index| {
-            let value = catch_allocation_failure(|| row.get_ref(index))??;
-            let value = profile.convert_value(value.into())?;
-            row_bytes += value.estimate_bytes();
-            if row_bytes > max_size.as_u64() {
-                let message = format!("one row exceeds max-response-size {max_size}");
-                return Err(Error::new("RESPONSE_TOO_LARGE", message));
-            }
-            Ok(value)
-        })
-        .collect()
 }

@@ -3,14 +3,14 @@
 use bytesize::ByteSize;
 use pagefill_hrana::{
     Batch, BatchCond, BatchResult, Col, CommitState, CursorEntry, Error, Stmt, StmtResult,
-    StreamResponse, Value,
+    StreamResponse,
 };
 
 use super::Session;
 use crate::ClientProfile;
 use crate::client_patterns::check_wrapped_batch;
 use crate::cursor::{SpoolReader, SpoolWriter};
-use crate::executor::RowSink;
+use crate::executor::{ResultRow, RowSink};
 use crate::expected_transaction::evaluate_condition;
 
 /// What remains of each error message once the response has reached its limit.
@@ -27,15 +27,30 @@ impl Session {
     }
 
     pub(super) fn collect_result(&mut self, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let mut encoded_rows = self.encoded_rows.take();
+        let start = encoded_rows.as_ref().map_or(0, |rows| rows.json.len());
         let mut collector = RowCollector {
             result: StmtResult::default(),
+            json: encoded_rows.as_mut().map(|rows| &mut rows.json),
+            has_rows: false,
             response_bytes: self.response_bytes,
             max_size: self.executor.limits.max_response_size,
         };
         let space = check_response_size(collector.response_bytes, collector.max_size);
-        collector.result.changes = self.run_stmt(stmt, &mut collector, space)?;
-        self.response_bytes = collector.response_bytes;
-        Ok(collector.result)
+        let result = self.run_stmt(stmt, &mut collector, space).map(|changes| {
+            self.response_bytes = collector.response_bytes;
+            StmtResult {
+                changes,
+                ..collector.result
+            }
+        });
+        match (&mut encoded_rows, &result) {
+            (Some(rows), Ok(_)) => rows.ranges.push((self.position, start..rows.json.len())),
+            (Some(rows), Err(_)) => rows.json.truncate(start),
+            (None, _) => {}
+        }
+        self.encoded_rows = encoded_rows;
+        result
     }
 
     /// Calls `run_step` with the index of each step whose condition holds; it returns whether the
@@ -152,22 +167,35 @@ pub(super) fn check_response_size(response_bytes: u64, max_size: ByteSize) -> Re
     Ok(())
 }
 
-struct RowCollector {
+struct RowCollector<'a> {
     result: StmtResult,
+    /// If present, it takes the rows in place of `result`.
+    json: Option<&'a mut Vec<u8>>,
+    has_rows: bool,
     response_bytes: u64,
     max_size: ByteSize,
 }
 
-impl RowSink for RowCollector {
+impl RowSink for RowCollector<'_> {
     fn set_columns(&mut self, cols: Vec<Col>) {
         self.response_bytes += estimate_column_bytes(&cols);
         self.result.cols = cols;
     }
 
-    fn add_row(&mut self, row: Vec<Value>) -> Result<(), Error> {
-        self.response_bytes += row.iter().map(Value::estimate_bytes).sum::<u64>();
-        check_response_size(self.response_bytes, self.max_size)?;
-        self.result.rows.push(row);
-        Ok(())
+    fn add_row(&mut self, row: ResultRow<'_>) -> Result<(), Error> {
+        self.response_bytes += match &mut self.json {
+            Some(json) => {
+                if std::mem::replace(&mut self.has_rows, true) {
+                    json.push(b',');
+                }
+                row.write_json(json)?
+            }
+            None => {
+                let (values, row_bytes) = row.copy_values()?;
+                self.result.rows.push(values);
+                row_bytes
+            }
+        };
+        check_response_size(self.response_bytes, self.max_size)
     }
 }

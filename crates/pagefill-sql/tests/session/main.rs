@@ -11,6 +11,7 @@ mod intent;
 mod knex;
 mod native;
 mod protocol;
+mod response;
 mod row_counts;
 mod sandbox;
 mod schema_cache;
