@@ -87,7 +87,12 @@ pub(super) async fn write_messages(
     drain: &Drain,
 ) -> Result<(), ()> {
     let (mut held_responses, mut held_bytes) = (Vec::<(String, _)>::new(), 0);
+    let mut needs_flush = false;
     loop {
+        // Responses that are ready together share a system call.
+        if outgoing.is_empty() && std::mem::take(&mut needs_flush) {
+            limit_write(sink.flush()).await?;
+        }
         let ping = Some(Outgoing::Control(Message::Ping(Default::default())));
         let item = timeout(PING_INTERVAL, outgoing.recv())
             .await
@@ -105,7 +110,9 @@ pub(super) async fn write_messages(
                     held_bytes += text.len();
                     held_responses.push((text, reservation));
                 } else {
-                    write_message(sink, text.into(), true).await?;
+                    // A reservation must last until its response has left this process.
+                    needs_flush = reservation.is_none();
+                    write_message(sink, text.into(), !needs_flush).await?;
                 }
             }
             Some(Outgoing::ReleaseHeld) | None => {
@@ -128,14 +135,12 @@ pub(super) async fn write_message(
     message: Message,
     should_flush: bool,
 ) -> Result<(), ()> {
-    let write = async {
-        match should_flush {
-            true => sink.send(message).await,
-            false => sink.feed(message).await,
-        }
-    };
-    timeout(SEND_TIMEOUT, write)
-        .await
-        .map_err(drop)?
-        .map_err(drop)
+    match should_flush {
+        true => limit_write(sink.send(message)).await,
+        false => limit_write(sink.feed(message)).await,
+    }
+}
+
+async fn limit_write<E>(write: impl Future<Output = Result<(), E>>) -> Result<(), ()> {
+    (timeout(SEND_TIMEOUT, write).await.map_err(drop)?).map_err(drop)
 }
