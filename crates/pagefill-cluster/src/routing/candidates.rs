@@ -102,7 +102,10 @@ impl Router {
         };
         loop {
             sleep(OWNER_RETRY_INTERVAL).await;
-            if self.peers.probe(owner, FAILURE_TIMEOUT).await.is_some() {
+            if Box::pin(self.peers.probe(owner, FAILURE_TIMEOUT))
+                .await
+                .is_some()
+            {
                 return owner.clone();
             }
         }
@@ -115,7 +118,7 @@ impl Router {
         request: Request,
         sql: Option<&TrackedSql<'_>>,
     ) -> Result<Reply, CallError> {
-        let call = self.peers.call(peer, request);
+        let call = pin!(self.peers.call(peer, request));
         let Some(sql) = sql else {
             return call.await;
         };
@@ -162,7 +165,7 @@ impl Router {
                     let owner = route
                         .filter(|route| route.get_standby() == Some(peer))
                         .and_then(Route::get_owner);
-                    self.peers.wait_for_outage(peer, threshold, owner).await
+                    Box::pin(self.peers.wait_for_outage(peer, threshold, owner)).await
                 }
                 Some(peer) => self.peers.wait_for_suspicion(peer).await,
                 None => sleep(FAILURE_TIMEOUT).await,
@@ -221,7 +224,7 @@ impl Router {
                     let Some(first) = first else {
                         return Err(error);
                     };
-                    let reply = self.wait_for_slow_candidate(&first, calls).await;
+                    let reply = Box::pin(self.wait_for_slow_candidate(&first, calls)).await;
                     return reply.map(Some).ok_or(error);
                 }
                 Some((Ok(Reply::Refused) | Err(_), peer, _)) => {
@@ -249,7 +252,7 @@ impl Router {
         sql: Option<&TrackedSql<'_>>,
     ) -> Result<Option<Reply>, RequestError> {
         let candidates = self.iter_candidates(tenant, route).skip(skipped_count);
-        let calls = self.try_candidates(candidates, route, request.address(tenant), sql);
+        let calls = pin!(self.try_candidates(candidates, route, request.address(tenant), sql));
         let Some(route) = route else {
             return calls.await;
         };

@@ -44,7 +44,11 @@ impl<'a> TrackedSql<'a> {
         }
         // A connection can be lost while its peer lives.
         let find_ended_id = async |peer: NodeIdentity| {
-            let ping = timeout(REFUSAL_TIMEOUT, self.peers.send(&peer, Message::Ping)).await;
+            let ping = timeout(
+                REFUSAL_TIMEOUT,
+                Box::pin(self.peers.send(&peer, Message::Ping)),
+            )
+            .await;
             matches!(ping, Ok(Err(_))).then(|| peer.id.to_string())
         };
         let ids = join_all(lost_peers.into_iter().map(find_ended_id)).await;
@@ -67,7 +71,8 @@ impl<'a> TrackedSql<'a> {
         // A server that has failed together with an earlier one answers no ping, and does not count.
         let mut was_running = self.lost_peers.lock().is_empty();
         let ping = async {
-            was_running = was_running || self.peers.send(peer, Message::Ping).await.is_ok();
+            was_running =
+                was_running || Box::pin(self.peers.send(peer, Message::Ping)).await.is_ok();
             pending().await
         };
         let result = tokio::select! { biased; never = ping => never, result = call => result };
