@@ -22,7 +22,8 @@ fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
 }
 
 /// Consumes one SQLite varint from the front of `bytes`.
-fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+#[inline]
+pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for _ in 0..8 {
         let byte = *bytes.split_off_first()?;
@@ -32,6 +33,24 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
         }
     }
     Some(value << 8 | u64::from(*bytes.split_off_first()?))
+}
+
+/// Appends `value` to `bytes` as a SQLite varint.
+pub fn push_varint(bytes: &mut Vec<u8>, value: u64) {
+    let (high, last, group_count) = match value >> 56 {
+        0 => (
+            value >> 7,
+            value & 0x7f,
+            (64 - (value >> 7).leading_zeros()).div_ceil(7),
+        ),
+        _ => (value >> 8, value & 0xff, 8),
+    };
+    bytes.extend(
+        (0..group_count)
+            .rev()
+            .map(|index| (high >> (7 * index)) as u8 | 0x80),
+    );
+    bytes.push(last as u8);
 }
 
 /// The fields of the database header that pagefill uses.
@@ -187,7 +206,9 @@ impl<'a> BtreePage<'a> {
         } else {
             0
         };
-        let local_payload = remainder.split_off(..self.get_local_payload_length(payload_length))?;
+        let local_payload = remainder.split_off(
+            ..get_local_payload_length(self.bytes.len(), self.is_table(), payload_length),
+        )?;
         let first_overflow_page = match (local_payload.len() as u64) < payload_length {
             true => read_u32(remainder.split_off(..4)?, 0),
             false => None,
@@ -204,25 +225,30 @@ impl<'a> BtreePage<'a> {
     pub fn iter_cells(self) -> impl Iterator<Item = Cell<'a>> {
         (0..self.cell_count).map_while(move |index| self.get_cell(index))
     }
+}
 
-    fn get_local_payload_length(&self, payload_length: u64) -> usize {
-        let usable_size = self.bytes.len() as u64;
-        let maximum = if self.is_table() {
-            usable_size - 35
-        } else {
-            (usable_size - 12) * 64 / 255 - 23
-        };
-        if payload_length <= maximum {
-            return payload_length as usize;
-        }
-        let minimum = (usable_size - 12) * 32 / 255 - 23;
-        let preferred = minimum + (payload_length - minimum) % (usable_size - 4);
-        (if preferred <= maximum {
-            preferred
-        } else {
-            minimum
-        }) as usize
+/// Returns how much of a cell's payload is on its B-tree page.
+pub(crate) fn get_local_payload_length(
+    usable_size: usize,
+    is_table: bool,
+    payload_length: u64,
+) -> usize {
+    let usable_size = usable_size as u64;
+    let maximum = if is_table {
+        usable_size - 35
+    } else {
+        (usable_size - 12) * 64 / 255 - 23
+    };
+    if payload_length <= maximum {
+        return payload_length as usize;
     }
+    let minimum = (usable_size - 12) * 32 / 255 - 23;
+    let preferred = minimum + (payload_length - minimum) % (usable_size - 4);
+    (if preferred <= maximum {
+        preferred
+    } else {
+        minimum
+    }) as usize
 }
 
 /// One column of a record.
@@ -232,12 +258,7 @@ pub struct Column<'a> {
     pub bytes: &'a [u8],
 }
 
-impl<'a> Column<'a> {
-    /// Orders integers among themselves, and strings as the binary collation does.
-    pub fn get_sort_key(self) -> (i64, &'a [u8]) {
-        (self.to_integer()).map_or((i64::MAX, self.bytes), |value| (value, &[]))
-    }
-
+impl Column<'_> {
     pub fn is_blob_or_null(self) -> bool {
         self.serial_type == 0 || (self.serial_type >= 12 && self.serial_type.is_multiple_of(2))
     }
@@ -258,26 +279,32 @@ impl<'a> Column<'a> {
     }
 }
 
+/// Returns the serial types of a record, and its body as far as `payload` has it.
+pub(crate) fn split_record(payload: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut remainder = payload;
+    let header_length = usize::try_from(take_varint(&mut remainder)?).ok()?;
+    Some((
+        payload.get(payload.len() - remainder.len()..header_length)?,
+        &payload[header_length..],
+    ))
+}
+
+pub(crate) fn get_column_length(serial_type: u64) -> u64 {
+    match serial_type {
+        0..=4 => serial_type,
+        5 => 6,
+        6 | 7 => 8,
+        8..=11 => 0,
+        _ => (serial_type - 12) / 2,
+    }
+}
+
 /// Returns the columns of the record that lie wholly within `payload`.
 pub fn iter_columns(payload: &[u8]) -> impl Iterator<Item = Column<'_>> {
-    let split_record = || {
-        let mut remainder = payload;
-        let header_length = usize::try_from(take_varint(&mut remainder)?).ok()?;
-        Some((
-            payload.get(payload.len() - remainder.len()..header_length)?,
-            &payload[header_length..],
-        ))
-    };
-    let (mut header, mut body) = split_record().unwrap_or_default();
+    let (mut header, mut body) = split_record(payload).unwrap_or_default();
     std::iter::from_fn(move || {
         let serial_type = take_varint(&mut header)?;
-        let length = match serial_type {
-            0..=4 => serial_type,
-            5 => 6,
-            6 | 7 => 8,
-            8..=11 => 0,
-            _ => (serial_type - 12) / 2,
-        };
+        let length = get_column_length(serial_type);
         Some(Column {
             serial_type,
             bytes: body.split_off(..usize::try_from(length).ok()?)?,
@@ -298,4 +325,30 @@ pub fn shorten_record(payload: &[u8]) -> Vec<u8> {
     }
     header[0] = header.len() as u8;
     [header, body].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn push_varint_matches_the_file_format() {
+        let encode_varint = |value| {
+            let mut bytes = Vec::new();
+            push_varint(&mut bytes, value);
+            bytes
+        };
+        assert_eq!(encode_varint(0), [0]);
+        assert_eq!(encode_varint(127), [0x7f]);
+        assert_eq!(encode_varint(128), [0x81, 0]);
+        assert_eq!(
+            encode_varint((1 << 56) - 1),
+            [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f]
+        );
+        assert_eq!(
+            encode_varint(1 << 56),
+            [0x80, 0xc0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0]
+        );
+        assert_eq!(encode_varint(u64::MAX), [0xff; 9]);
+    }
 }

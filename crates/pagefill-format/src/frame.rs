@@ -24,11 +24,24 @@ pub fn get_pages_per_frame(page_size: PageSize) -> usize {
     (MAX_RAW_BYTES / page_size.get()).max(1)
 }
 
+pub(crate) fn compress_payload(bytes: &[u8]) -> Vec<u8> {
+    COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress(bytes))
+        .expect("compressing to memory cannot fail")
+}
+
+/// Returns `None` unless `payload` is a Zstandard frame that states a length of at most `max_length`.
+pub(crate) fn decompress_payload(payload: &[u8], max_length: usize) -> Option<Vec<u8>> {
+    let length = zstd::zstd_safe::get_frame_content_size(payload).ok()??;
+    let length = usize::try_from(length)
+        .ok()
+        .filter(|length| *length <= max_length)?;
+    (DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(payload, length))).ok()
+}
+
 /// Encodes `page_data`, the concatenated contents of `page_numbers`.
 pub fn encode_frame(layer_id: LayerId, page_numbers: &[PageNumber], page_data: &[u8]) -> Vec<u8> {
-    let payload = COMPRESSOR
-        .with_borrow_mut(|compressor| compressor.compress(page_data))
-        .expect("compressing to memory cannot fail");
+    let payload = compress_payload(page_data);
     let mut frame = Vec::with_capacity(HEADER_BYTES + 4 * page_numbers.len() + payload.len());
     frame.extend([0; 4]);
     frame.extend((payload.len() as u32).to_le_bytes());

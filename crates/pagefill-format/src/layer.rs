@@ -1,7 +1,7 @@
 //! A layer holds the newest version of every page written in a range of transactions.
 //!
 //! Commits, compacted change files and snapshots share this one format. A layer is a byte
-//! stream, in this order: subtree frames, other frames, interior frames, lookup hints, page index,
+//! stream, in this order: subtree frames, other frames, interior frames, leaf sketches, page index,
 //! boot frames, summary. Its *trailer* is the suffix that readers keep in memory.
 
 use std::fmt;
@@ -154,8 +154,8 @@ pub struct LayerSummary {
     pub index_offset: u64,
     pub boot_offset: u64,
     pub divisions: Divisions,
-    /// The lookup hints end at `index_offset`.
-    pub hint_length: u64,
+    /// The leaf sketches end at `index_offset`.
+    pub sketch_length: u64,
 }
 
 impl Envelope for LayerSummary {
@@ -163,7 +163,7 @@ impl Envelope for LayerSummary {
     const MAGIC: [u8; 4] = *b"PFLS";
     const VERSION: u8 = 3;
 
-    /// Version 2 lacks `hint_length`, and version 1 also the three lists of `divisions`.
+    /// Version 2 lacks `sketch_length`, and version 1 also the three lists of `divisions`.
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
         let empty_fields: &[u8] = match version {
             1 => &[0; 4],

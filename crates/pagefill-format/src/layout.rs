@@ -186,6 +186,8 @@ pub(crate) struct Layout {
     pub(crate) boot_pages: Vec<PageNumber>,
     /// The lowest interior pages of every tree, in key order.
     pub(crate) subtree_roots: Vec<PageNumber>,
+    /// The root of the tree of each of `subtree_roots`.
+    pub(crate) subtree_trees: Vec<PageNumber>,
     /// The other interior pages, from the top down, by the first subtree root below them.
     pub(crate) ancestors: HashMap<PageNumber, Vec<PageNumber>>,
     /// The root of each tree, and its number of interior levels.
@@ -255,11 +257,6 @@ impl Layout {
         layout
     }
 
-    /// Returns the root and height of a tree, unless it is one page.
-    pub(crate) fn find_tree(&self, root: PageNumber) -> Option<(PageNumber, usize)> {
-        self.trees.iter().copied().find(|(other, _)| *other == root)
-    }
-
     fn add_tree(
         &mut self,
         reader: &TreeReader,
@@ -293,6 +290,7 @@ impl Layout {
             self.edge_leaves
                 .extend(reader.list_edge_leaves(root, height));
             self.subtree_roots.extend(level);
+            self.subtree_trees.resize(self.subtree_roots.len(), root);
             let mut page_counts = 0..MAX_BOOT_OVERFLOW_BYTES_PER_TREE / page_size;
             let claim = |page| page_counts.next().is_some() && visited.insert(page);
             let chains = list_overflow_pages(reader.source, self.usable_size, &boot_pages, claim);

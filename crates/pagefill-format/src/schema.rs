@@ -2,9 +2,11 @@
 
 use crate::{
     PageNumber,
-    btree::{BtreePage, Cell, iter_columns},
+    btree::{BtreePage, Cell, iter_columns, read_u32},
     layout::TreeReader,
 };
+
+const MAX_SQL_BYTES: u64 = 64 << 10;
 
 /// A table or index. Names are without zero bytes, which turns ASCII in UTF-16 into UTF-8.
 #[derive(Debug)]
@@ -13,14 +15,24 @@ pub(crate) struct SchemaEntry {
     pub table_name: Vec<u8>,
     pub root: PageNumber,
     pub is_index: bool,
-    /// Meaningful for an index only.
-    pub is_unique: bool,
+    pub sql: Vec<u8>,
+}
+
+impl SchemaEntry {
+    /// Meaningful for an index only. That of a constraint has no SQL.
+    pub fn is_unique(&self) -> bool {
+        self.sql.is_empty() || self.sql.starts_with(b"CREATE UNIQUE")
+    }
 }
 
 fn parse_entry(reader: &TreeReader, cell: Cell) -> Option<SchemaEntry> {
     let mut payload = cell.local_payload.to_vec();
-    if let Some(Ok(overflow)) = (cell.first_overflow_page).map(|page| reader.source.read_page(page))
-    {
+    let mut next_page = cell.first_overflow_page;
+    for _ in 0..(cell.overflow_length.min(MAX_SQL_BYTES)).div_ceil(reader.usable_size as u64 - 4) {
+        let Ok(overflow) = reader.source.read_page(next_page?) else {
+            break;
+        };
+        next_page = read_u32(&overflow, 0);
         payload.extend(overflow.get(4..reader.usable_size)?);
     }
     let columns = Vec::from_iter(iter_columns(&payload).take(5));
@@ -35,8 +47,7 @@ fn parse_entry(reader: &TreeReader, cell: Cell) -> Option<SchemaEntry> {
         table_name: get_text(2),
         root: root.filter(|root| *root > 1)?,
         is_index: get_text(0) == b"index",
-        // The index of a constraint has no SQL.
-        is_unique: sql.is_empty() || sql.starts_with(b"CREATE UNIQUE"),
+        sql,
     })
 }
 

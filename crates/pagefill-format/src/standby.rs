@@ -24,7 +24,7 @@ impl StandbyCachePercent {
     pub const NOTHING: Self = Self(0);
     pub const EVERYTHING: Self = Self(100);
 
-    /// Returns the bytes that a standby has for pages and hints.
+    /// Returns the bytes that a standby has for pages and sketches.
     pub fn get_budget(self, page_size: PageSize, page_count: u32) -> u64 {
         let share_bytes = page_size.to_byte_count(page_count) * u64::from(self.0) / 100;
         let overhead_bytes = u64::from(page_count) * OVERHEAD_BYTES_PER_PAGE;
@@ -67,9 +67,4 @@ impl fmt::Display for StandbyCachePercent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}%", self.0)
     }
-}
-
-/// Returns the bytes that a standby has for pages and hints by default.
-pub fn get_standby_budget(page_size: PageSize, page_count: u32) -> u64 {
-    StandbyCachePercent::DEFAULT.get_budget(page_size, page_count)
 }

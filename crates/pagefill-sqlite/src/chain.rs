@@ -11,7 +11,8 @@ use pagefill_volume::FetchOptions;
 /// A query may need only the start of a long chain, so its first read is short.
 const MAX_FIRST_READ_BYTES: u64 = 256 << 10;
 const MAX_READ_BYTES: u64 = 16 << 20;
-/// The last frame of a read counts only if it is whole.
+/// The first chains of a pass are each read with as few other bytes as possible. More are probably a scan.
+const MAX_ISOLATED_CHAIN_COUNT: usize = 32;
 const FRAME_MARGIN_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +21,8 @@ struct ChainPosition {
     length: u64,
     /// Those that precede this page.
     offset: u64,
+    /// The B-tree page with the chain's cell.
+    owner: PageNumber,
 }
 
 #[derive(Default)]
@@ -28,6 +31,7 @@ pub(crate) struct ChainTracker {
     next_pages: HashMap<PageNumber, ChainPosition>,
     /// The chain that was read last, unless it has ended. With pointer maps SQLite skips pages of it.
     current: Option<ChainPosition>,
+    planned_count: usize,
 }
 
 impl ChainTracker {
@@ -46,7 +50,11 @@ impl ChainTracker {
                 let length = cell.overflow_length;
                 Some((
                     cell.first_overflow_page?,
-                    ChainPosition { length, offset: 0 },
+                    ChainPosition {
+                        length,
+                        offset: 0,
+                        owner: page_number,
+                    },
                 ))
             }));
         }
@@ -56,11 +64,16 @@ impl ChainTracker {
     pub fn plan_fetch(&mut self, page_number: PageNumber, usable_size: usize) -> FetchOptions {
         // The placeholder of a missing page ends its chain.
         let current = self.current.take();
-        let Some(&ChainPosition { length, offset }) =
-            self.next_pages.get(&page_number).or(current.as_ref())
+        let Some(&ChainPosition {
+            length,
+            offset,
+            owner,
+        }) = self.next_pages.get(&page_number).or(current.as_ref())
         else {
             return FetchOptions::default();
         };
+        self.planned_count += 1;
+        let is_isolated = self.planned_count <= MAX_ISOLATED_CHAIN_COUNT;
         let is_long = offset > 0 && length > MAX_FIRST_READ_BYTES;
         let max_bytes = if is_long {
             MAX_READ_BYTES
@@ -69,7 +82,11 @@ impl ChainTracker {
         };
         let read_ahead_bytes = match (length - offset).saturating_sub(usable_size as u64) {
             0 => 0,
-            // Rounding lets similar chains share a fetch. Incompressible frames grow a little.
+            // The last frame of a read counts only if it is whole, and incompressible frames grow a little.
+            byte_count if is_isolated => {
+                (byte_count + byte_count / 64).min(max_bytes) + usable_size.max(4096) as u64
+            }
+            // Rounding lets similar chains share a fetch.
             byte_count => {
                 (byte_count + byte_count / 64)
                     .min(max_bytes)
@@ -79,6 +96,7 @@ impl ChainTracker {
         };
         FetchOptions {
             read_ahead_bytes,
+            chain_owner: is_isolated.then_some(owner),
             unordered_bytes: if is_long {
                 length.min(MAX_READ_BYTES)
             } else {

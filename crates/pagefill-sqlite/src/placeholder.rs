@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use pagefill_format::{
     PageNumber, PageSource,
-    btree::{BtreePage, INDEX_LEAF, MAX_TREE_HEIGHT, TABLE_LEAF, shorten_record},
+    btree::{BtreePage, INDEX_LEAF, MAX_TREE_HEIGHT, TABLE_LEAF, push_varint, shorten_record},
 };
 
 use crate::{
@@ -21,24 +21,6 @@ const TYPICAL_ROW_COUNT: usize = 64;
 const MAX_CELL_OVERHEAD_BYTES: usize = 14;
 /// A record of one NULL. SQLite gives the missing columns their defaults.
 const NULL_RECORD: [u8; 2] = [2, 0];
-
-fn encode_varint(value: u64) -> Vec<u8> {
-    let (high, last) = if value >> 56 == 0 {
-        (value >> 7, value & 0x7f)
-    } else {
-        (value >> 8, value & 0xff)
-    };
-    let group_count = if value >> 56 == 0 {
-        (64 - high.leading_zeros()).div_ceil(7)
-    } else {
-        8
-    };
-    (0..group_count)
-        .rev()
-        .map(|index| (high >> (7 * index)) as u8 | 0x80)
-        .chain([last as u8])
-        .collect()
-}
 
 /// Uses at most half of the page, so that an insert does not split it.
 fn write_leaf(page: &mut [u8], page_type: u8, cells: impl Iterator<Item = impl AsRef<[u8]>>) {
@@ -124,8 +106,13 @@ pub(crate) fn write_tree_placeholder(
         };
         let record = sample.or(true_record).unwrap_or(&NULL_RECORD);
         let capacity = (page.len() / 2 / (record.len() + MAX_CELL_OVERHEAD_BYTES)).max(1);
-        let length = encode_varint(record.len() as u64);
-        let encode_cell = |rowid: i64| [&length, &encode_varint(rowid as u64), record].concat();
+        let encode_cell = |rowid: i64| {
+            let mut cell = Vec::with_capacity(record.len() + MAX_CELL_OVERHEAD_BYTES);
+            push_varint(&mut cell, record.len() as u64);
+            push_varint(&mut cell, rowid as u64);
+            cell.extend(record);
+            cell
+        };
         let rowids = choose_rowids(location, tracker, capacity);
         write_leaf(page, TABLE_LEAF, rowids.into_iter().map(encode_cell));
         Some(())
@@ -153,25 +140,4 @@ pub(crate) fn write_index_placeholder(
 /// Writes an overflow page that links to itself, and so stands for the rest of its chain.
 pub(crate) fn write_overflow_placeholder(page: &mut [u8], page_number: PageNumber) {
     page[..4].copy_from_slice(&page_number.to_be_bytes());
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn encode_varint_matches_the_file_format() {
-        assert_eq!(encode_varint(0), [0]);
-        assert_eq!(encode_varint(127), [0x7f]);
-        assert_eq!(encode_varint(128), [0x81, 0]);
-        assert_eq!(
-            encode_varint((1 << 56) - 1),
-            [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f]
-        );
-        assert_eq!(
-            encode_varint(1 << 56),
-            [0x80, 0xc0, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0]
-        );
-        assert_eq!(encode_varint(u64::MAX), [0xff; 9]);
-    }
 }

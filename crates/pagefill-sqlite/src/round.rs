@@ -21,7 +21,7 @@ const MAX_SEPARATE_FETCH_COUNT: usize = 6;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
 
-/// Returns whether the missed pages are readable; their siblings and hinted pages may still be in flight.
+/// Returns whether the missed pages are readable; their siblings may still be in flight.
 /// Failures are left to the connection that really needs the page.
 async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
     volume.start_part_reads(&misses.edges);
@@ -32,26 +32,26 @@ async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
             (misses.siblings.get(page_number)).filter(|_| !volume.is_being_read(*page_number));
         [vec![*page_number], siblings.cloned().unwrap_or_default()].concat()
     };
-    let mut groups: Vec<_> = misses.tree_pages.iter().map(add_siblings).collect();
-    if groups.len() > MAX_SEPARATE_FETCH_COUNT {
-        groups = vec![BTreeSet::from_iter(groups.concat()).into_iter().collect()];
+    let mut groups = Vec::new();
+    let mut other_groups = BTreeMap::<_, Vec<_>>::new();
+    for page_number in &misses.tree_pages {
+        let options = FetchOptions {
+            skips_chains: misses.sketched_pages.contains(page_number),
+            ..FetchOptions::default()
+        };
+        match misses.tree_pages.len() <= MAX_SEPARATE_FETCH_COUNT {
+            true => groups.push((options, add_siblings(page_number))),
+            false => other_groups
+                .entry(options)
+                .or_default()
+                .extend(add_siblings(page_number)),
+        }
     }
-    let hint_options = FetchOptions {
-        skips_descents: true,
-        ..FetchOptions::default()
-    };
-    let mut other_groups = BTreeMap::from([(
-        hint_options,
-        volume.list_hinted_fetches(misses.hinted_pages),
-    )]);
     for (page_number, options) in misses.other_pages {
         other_groups.entry(options).or_default().push(page_number);
     }
-    let groups = groups
-        .into_iter()
-        .map(|pages| (FetchOptions::default(), pages));
-    let fetches =
-        (groups.chain(other_groups)).map(|(options, pages)| volume.fetch_pages(pages, options));
+    let fetches = (groups.into_iter().chain(other_groups))
+        .map(|(options, pages)| volume.fetch_pages(pages, options));
     tokio::select! {
         biased;
         result = try_join_all(fetches) => result.is_ok(),
@@ -74,7 +74,7 @@ impl RunAhead {
         misses: PredictedMisses,
     ) -> bool {
         let missed_pages = misses.list_missed_pages();
-        let workload = workload.filter(|_| misses.is_complete());
+        let workload = workload.filter(|_| misses.is_complete() && misses.may_have_dependents());
         tokio::select! {
             biased;
             is_fetched = fetch_misses(self.volume.clone(), misses) => is_fetched,

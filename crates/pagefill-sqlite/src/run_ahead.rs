@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Instant};
 
-use pagefill_hrana::{Stmt, StreamRequest};
-use pagefill_sql::{ClientProfile, Intent, Session, StoredSql, classify_requests};
+use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult};
+use pagefill_sql::{Access, ClientProfile, Intent, Session, StoredSql, classify_requests};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use crate::{
     DatabaseOptions, FileError,
     heap::TenantScope,
-    lookup_hint::{add_hinted_pages, query_texts},
+    sketch::SketchReader,
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
     vfs::{DatabaseFile, invalidate_page_cache, open_connection},
@@ -22,6 +22,8 @@ use crate::{
 
 /// Also the limit on concurrent passes of prefetches, so that none of them parses the schema again.
 const MAX_IDLE_SPECULATOR_COUNT: usize = 3;
+/// A pass is repeated when it finds the whole of a string that it had read cut in a sketch.
+const MAX_PASS_COUNT: usize = 3;
 const MAX_WRITTEN_BYTES: u64 = 16 << 20;
 
 /// The statements of one request.
@@ -117,6 +119,13 @@ pub(crate) struct RunAhead {
     pub pass_permits: Arc<Semaphore>,
 }
 
+fn has_triggers(session: &mut Session) -> bool {
+    let sql = "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' LIMIT 1";
+    let stmt = Stmt::new(sql, Vec::new());
+    let results = session.execute(&[StreamRequest::Execute { stmt }], Access::ReadOnly);
+    matches!(&results[..], [StreamResult::Ok { response: StreamResponse::Execute { result } }] if !result.rows.is_empty())
+}
+
 impl RunAhead {
     pub fn new(volume: Arc<Volume>, options: DatabaseOptions) -> Self {
         Self {
@@ -159,38 +168,42 @@ impl RunAhead {
             let connection = open_connection(file.clone()).ok()?;
             Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()
         });
+        let mut pass_count = 0;
         if let Some(session) = &mut session {
-            if workload.intent != Intent::ReadOnly {
-                let sql = "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' LIMIT 1";
-                let has_triggers = !query_texts(session, Stmt::new(sql, Vec::new())).is_empty();
-                file.lock().trace.copies_rows = has_triggers;
+            let copies_rows = workload.intent != Intent::ReadOnly && has_triggers(session);
+            file.lock().trace.sketches = SketchReader::new(&self.volume, workload);
+            loop {
+                file.lock().trace.copies_rows = copies_rows;
+                let shared_file = file.clone();
+                let should_stop = Arc::new(move || shared_file.lock().trace.take_step());
+                session.speculate(&workload.requests, &workload.stored_sql, should_stop);
+                pass_count += 1;
+                let trace = &mut file.lock().trace;
+                if pass_count == MAX_PASS_COUNT
+                    || !trace.misses.is_complete()
+                    || !trace.sketches.finish_pass()
+                {
+                    break;
+                }
+                let sketches = std::mem::take(&mut trace.sketches);
+                *trace = Trace::new(budget, workload.intent);
+                trace.sketches = sketches;
             }
-            let file = file.clone();
-            let should_stop = move || file.lock().trace.take_step();
-            session.speculate(
-                &workload.requests,
-                &workload.stored_sql,
-                Arc::new(should_stop),
-            );
         }
-        let mut misses =
-            std::mem::replace(&mut file.lock().trace, Trace::new(budget, workload.intent)).misses;
-        if let Some(session) = session.as_mut().filter(|_| misses.is_complete()) {
-            add_hinted_pages(&self.volume, session, workload, &mut misses);
-        }
-        file.lock().trace = Trace::default();
+        let misses = std::mem::take(&mut file.lock().trace).misses;
         let session = session.and_then(|mut session| session.reset().then_some(session));
         tracing::trace!(
-                   tenant = %self.volume.get_tenant(),
-                   intent = ?workload.intent,
-                   tree_pages = ?misses.tree_pages,
-                   other_pages = ?misses.other_pages.keys(),
-        hinted_pages = ?misses.hinted_pages,
-                   is_scan = misses.scan.is_some(),
-                   is_over_budget = misses.is_over_miss_budget || misses.is_over_step_budget,
-                   elapsed_ms = started_at.elapsed().as_secs_f64() * 1000.0,
-                   "run-ahead pass"
-               );
+            tenant = %self.volume.get_tenant(),
+            intent = ?workload.intent,
+            tree_pages = ?misses.tree_pages,
+            other_pages = ?misses.other_pages.keys(),
+            sketched_page_count = misses.sketched_pages.len(),
+            pass_count,
+            is_scan = misses.scan.is_some(),
+            is_over_budget = misses.is_over_miss_budget || misses.is_over_step_budget,
+            elapsed_ms = started_at.elapsed().as_secs_f64() * 1000.0,
+            "run-ahead pass"
+        );
         let mut idle_speculators = self.idle_speculators.lock();
         if idle_speculators.len() < MAX_IDLE_SPECULATOR_COUNT {
             idle_speculators.push(Speculator { file, session });

@@ -10,11 +10,11 @@ use crate::{
     FileError,
     chain::ChainTracker,
     index_search::IndexSearchDetector,
-    lookup_hint::LeafMiss,
     placeholder::{
         read_last_record, write_index_placeholder, write_overflow_placeholder,
         write_tree_placeholder,
     },
+    sketch::SketchReader,
     tree_tracker::{Location, TreeTracker},
 };
 
@@ -22,10 +22,11 @@ use crate::{
 const SCAN_COST: usize = 96;
 /// What a missing lowest interior page, which is read with its leaves, counts toward a scan and a budget.
 const SUBTREE_SCAN_COST: usize = 24;
-const SUBTREE_BUDGET_COST: usize = 3;
+const SUBTREE_BUDGET_COST: usize = 6;
+/// A page behind a placeholder is less likely to be needed than one behind a sketch, which counts 1.
+const PLACEHOLDER_BUDGET_COST: usize = 2;
 /// Each edge may cause the read of a part.
 const MAX_EDGE_COUNT: usize = 64;
-const MAX_LEAF_MISS_COUNT: usize = 64;
 /// A pass ends this long after its latest miss, as a placeholder can make a recursive query endless.
 const MAX_STEP_COUNT_AFTER_MISS: usize = Budget::INITIAL.step_count;
 
@@ -38,11 +39,11 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub const INITIAL: Self = Self {
-        miss_cost: 128,
+        miss_cost: 256,
         step_count: 8000,
     };
     const MAXIMUM: Self = Self {
-        miss_cost: 8192,
+        miss_cost: 16_384,
         step_count: 400_000,
     };
 
@@ -81,10 +82,8 @@ pub(crate) struct PredictedMisses {
     pub siblings: BTreeMap<PageNumber, Vec<PageNumber>>,
     /// Overflow and freelist pages, each with how to fetch it.
     pub other_pages: BTreeMap<PageNumber, FetchOptions>,
-    /// Empty unless the volume has lookup hints.
-    pub leaf_misses: Vec<LeafMiss>,
-    /// Leaves that the request probably needs after the missed ones.
-    pub hinted_pages: BTreeSet<PageNumber>,
+    /// Those of `tree_pages` that the pass read as current sketches, which show what is needed after them.
+    pub sketched_pages: BTreeSet<PageNumber>,
     /// The steps to missing pages, and from outlines.
     pub edges: Vec<Edge>,
     pub scan: Option<FoundScan>,
@@ -108,6 +107,11 @@ impl PredictedMisses {
             .iter()
             .chain(self.siblings.values().flatten());
         pages.any(|page| *page == page_number)
+    }
+
+    /// Returns whether the arrival of a missed page may reveal further misses.
+    pub fn may_have_dependents(&self) -> bool {
+        self.tree_pages.len() > self.sketched_pages.len() || !self.other_pages.is_empty()
     }
 
     /// Returns whether the pass reached the end of the request.
@@ -156,6 +160,7 @@ pub(crate) struct Trace {
     runs: HashMap<(PageNumber, usize), Run>,
     missed_pages: BTreeSet<PageNumber>,
     index_searches: IndexSearchDetector,
+    pub sketches: SketchReader,
     pub misses: PredictedMisses,
 }
 
@@ -241,6 +246,47 @@ impl Trace {
         }
     }
 
+    /// A write may split or merge a leaf, and an index range may run past it. The siblings are
+    /// stored beside it, so they seldom take a further request.
+    fn record_siblings(&mut self, leaf: PageNumber, location: &Location) {
+        let siblings = location.list_siblings();
+        let has_leaf = |sibling| {
+            (self.misses.siblings.get(sibling)).is_some_and(|pages: &Vec<_>| pages.contains(&leaf))
+        };
+        if !siblings.iter().any(has_leaf) {
+            self.misses.siblings.insert(leaf, siblings);
+        }
+    }
+
+    /// Answers a miss with the leaf's sketch, if there is one.
+    fn read_sketch(
+        &mut self,
+        volume: &Volume,
+        leaf: PageNumber,
+        location: &Location,
+        page: &mut [u8],
+    ) -> Option<()> {
+        let (page, is_table) = (
+            &mut page[..self.usable_size],
+            location.parent.parse()?.is_table(),
+        );
+        // A fabricated schema would outlive this speculation in the connection's cache.
+        (location.get_root() != 1).then_some(())?;
+        let is_stale = self.sketches.write_sketch(volume, leaf, is_table, page)?;
+        self.record_miss(leaf, true, 1);
+        self.misses
+            .sketched_pages
+            .extend((!is_stale).then_some(leaf));
+        // The sketch of an index leaf is as full as the leaf, so the pass balances it as the request will.
+        if self.is_write && (is_table || is_stale) {
+            self.record_siblings(leaf, location);
+        }
+        self.chains.observe_page(leaf, page);
+        self.tracker
+            .observe_page(leaf, page, Some(location.clone()));
+        Some(())
+    }
+
     pub fn read_page(
         &mut self,
         volume: &Volume,
@@ -288,6 +334,7 @@ impl Trace {
             self.record_edge(parent, page_number);
         }
         if is_present {
+            (self.sketches).observe_page(page_number, &page[..self.usable_size]);
             self.chains
                 .observe_page(page_number, &page[..self.usable_size]);
             self.tracker
@@ -295,13 +342,24 @@ impl Trace {
             return Ok(());
         }
         page.fill(0);
+        if let Some(location) = location.as_ref().filter(|_| !is_subtree && !is_anchor)
+            && self
+                .read_sketch(volume, page_number, location, page)
+                .is_some()
+        {
+            return Ok(());
+        }
         let has_outline =
             location.is_some() && volume.read_outline(page_number, &mut page[..self.usable_size]);
         if has_outline || !is_anchor {
             self.record_miss(
                 page_number,
                 location.is_some(),
-                if is_subtree { SUBTREE_BUDGET_COST } else { 1 },
+                if is_subtree {
+                    SUBTREE_BUDGET_COST
+                } else {
+                    PLACEHOLDER_BUDGET_COST
+                },
             );
         }
         match location {
@@ -319,32 +377,8 @@ impl Trace {
                     .parent
                     .parse()
                     .is_some_and(|parent| !parent.is_table());
-                let is_sibling = |page| {
-                    self.misses
-                        .siblings
-                        .get(page)
-                        .is_some_and(|pages: &Vec<_>| pages.contains(&page_number))
-                };
-                let is_sibling = location.list_siblings().iter().any(is_sibling);
-                if (self.is_write || is_index) && !is_subtree && !is_anchor && !is_sibling {
-                    // A write may split or merge this leaf, and an index range may run past it.
-                    // The siblings are stored beside it, so they seldom take a further request.
-                    self.misses
-                        .siblings
-                        .insert(page_number, location.list_siblings());
-                }
-                let leaf_misses = &mut self.misses.leaf_misses;
-                if (is_index || self.is_write)
-                    && !is_subtree
-                    && leaf_misses.len() < MAX_LEAF_MISS_COUNT
-                    && volume.has_lookup_hints()
-                {
-                    leaf_misses.push(LeafMiss {
-                        root: location.get_root(),
-                        leaf: page_number,
-                        siblings: location.list_siblings(),
-                        join_keys: is_index.then(|| self.tracker.list_join_keys(&location)),
-                    });
+                if (self.is_write || is_index) && !is_subtree && !is_anchor {
+                    self.record_siblings(page_number, &location);
                 }
                 let record = (self.copies_rows && !is_index)
                     .then(|| read_last_record(volume, location.get_root(), self.usable_size))

@@ -8,15 +8,13 @@ use std::{
 use pagefill_format::{
     PageNumber,
     btree::{BtreePage, Cell, MAX_TREE_HEIGHT, iter_columns, list_siblings},
-    hint::Fingerprint,
 };
 
-use crate::{full_text::is_first_full_text_leaf, lookup_hint::JoinKey};
+use crate::full_text::is_first_full_text_leaf;
 
 /// More than SQLite's page cache holds, so the parent of any page that it asks for is still known.
 const MAX_NODE_COUNT: usize = 1024;
 const MAX_RECENT_NODE_COUNT: usize = 16;
-const MAX_JOIN_KEY_COUNT: usize = 32;
 const RECENT_LEAVES_PER_TREE: usize = 2;
 
 /// An interior page that the connection has read.
@@ -191,36 +189,6 @@ impl TreeTracker {
             .filter(|page| !page.is_table())
             .flat_map(BtreePage::iter_cells)
             .filter_map(|cell| iter_columns(cell.local_payload).last()?.to_integer())
-    }
-
-    /// Returns the values in recently read leaves of other trees that lie between the dividers of
-    /// an index leaf: the keys that a join may be seeking in it.
-    pub fn list_join_keys(&self, location: &Location) -> Vec<JoinKey> {
-        let find_bound = |cell_offset| {
-            let column = iter_columns(location.find_divider(cell_offset)?.local_payload).next();
-            Some(column?.get_sort_key())
-        };
-        let (Some(first), Some(last)) = (find_bound(1), find_bound(0)) else {
-            return Vec::new();
-        };
-        let range = first.min(last)..=first.max(last);
-        let mut keys = Vec::new();
-        for page in self.iter_other_leaves(location) {
-            for cell in page.iter_cells() {
-                let mut columns = iter_columns(cell.local_payload);
-                let index_key = (!page.is_table()).then(|| columns.next()).flatten();
-                let columns = columns.filter(|column| range.contains(&column.get_sort_key()));
-                keys.extend(
-                    columns
-                        .take(MAX_JOIN_KEY_COUNT - keys.len())
-                        .map(|column| JoinKey {
-                            fingerprint: Fingerprint::from_column(column),
-                            index_key: index_key.map(Fingerprint::from_column),
-                        }),
-                );
-            }
-        }
-        keys
     }
 }
 

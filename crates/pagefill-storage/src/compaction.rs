@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use pagefill_format::{
-    BootPack, Divisions, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest,
-    TenantLifecycle, Txid, envelope::Envelope,
+    BootPack, Epoch, LayerDescriptor, LayerId, LayerKind, LogState, Manifest, TenantLifecycle,
+    Txid, envelope::Envelope, sketch::MAX_UNSKETCHED_CHANGE_PAGE_COUNT,
 };
 use pagefill_store::{ListEntry, Priority};
 use parking_lot::Mutex;
@@ -89,7 +89,8 @@ pub struct CompactionJob {
     compactor: Arc<Compactor>,
     /// The id of each output and its input, oldest first. Only a tail may have several.
     merges: Vec<(LayerId, LayerStack)>,
-    older_divisions: Vec<Arc<Divisions>>,
+    /// The layers below the input.
+    older_stack: LayerStack,
     /// The new floor, when the input includes the tail.
     floor: Option<LogState>,
     tail_record_count: u64,
@@ -365,9 +366,10 @@ impl Compactor {
         Some(CompactionJob {
             compactor: self.clone(),
             merges: inputs.into_iter().map(claim_input).collect(),
-            older_divisions: (stack.layers[..first].iter())
-                .map(|layer| layer.divisions.clone())
-                .collect(),
+            older_stack: LayerStack {
+                page_size,
+                layers: stack.layers[..first].to_vec(),
+            },
             floor: includes_tail.then(|| state.clone()),
             // A tail that is compacted before it is due says nothing about the next one.
             tail_record_count: if goal == CompactionGoal::DueTail {
@@ -466,7 +468,10 @@ impl CompactionJob {
             }
         };
         image.layout_hint = Some(compactor.local_pages.clone());
-        image.older_divisions = self.older_divisions.clone();
+        image.older_divisions = self.older_stack.list_divisions();
+        if page_count > MAX_UNSKETCHED_CHANGE_PAGE_COUNT {
+            image.older_prefix_lengths = self.older_stack.read_prefix_lengths(priority).await;
+        }
         // The tail is in memory, and its merge must not wait for the disk.
         let remote_pages = match self.floor {
             Some(_) => input.list_pages(),

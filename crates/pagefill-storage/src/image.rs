@@ -18,7 +18,7 @@ use futures::{
 };
 use pagefill_format::{
     Divisions, FormatError, LayerEncoder, LayerId, LayerImage, PageNumber, PageSize, PageSource,
-    Txid,
+    Txid, sketch::PrefixLengths,
 };
 use pagefill_scratch::VerifiedFile;
 use pagefill_store::Priority;
@@ -249,6 +249,8 @@ pub(crate) struct Image<F = VerifiedFile> {
     pub layout_hint: Option<Arc<dyn PageSource>>,
     /// Those of the layers that the uploaded layer will lie on, oldest first.
     pub older_divisions: Vec<Arc<Divisions>>,
+    /// Those with which the sketches of those layers cut strings.
+    pub older_prefix_lengths: Option<PrefixLengths>,
 }
 
 impl<F> Image<F> {
@@ -263,6 +265,7 @@ impl<F> Image<F> {
             starts_writeback: false,
             layout_hint: None,
             older_divisions: Vec::new(),
+            older_prefix_lengths: None,
         }
     }
 }
@@ -396,9 +399,11 @@ impl<F: FileExt + Send + Sync + 'static> Image<F> {
         }
         let (page_size, page_count, pages) = (self.page_size, self.page_count, self.pages.clone());
         let older_divisions = self.older_divisions.clone();
+        let older_prefix_lengths = self.older_prefix_lengths.clone();
         let create_encoder = move || {
             LayerEncoder::new(id, first_txid, page_count, page_size, pages, Arc::new(self))
                 .with_older_divisions(older_divisions)
+                .with_older_prefix_lengths(older_prefix_lengths)
         };
         let report_pages = |done: u64, total: u64| {
             progress(

@@ -189,6 +189,7 @@ impl IncrementalImport {
         let file_pages = RoaringBitmap::from_iter(1..=file_page_count);
         image.layout_hint = Some(Arc::new(file.open_image(file_pages)));
         image.older_divisions = stack.list_divisions();
+        image.older_prefix_lengths = stack.read_prefix_lengths(Priority::Bulk).await;
         let (epoch, txid) = (self.reservation.first_epoch, stack.get_txid().next());
         let id = LayerId::generate(LayerKind::Merge, epoch, txid);
         let layer = (image.upload(&self.bucket, id, txid, Priority::Bulk, progress)).await?;

@@ -2,7 +2,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pagefill_format::{Divisions, LayerDescriptor, LayerId, PageNumber, PageSize, Txid};
+use pagefill_format::{
+    Divisions, LayerDescriptor, LayerId, PageNumber, PageSize, Txid, sketch::PrefixLengths,
+};
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
 
@@ -89,6 +91,19 @@ impl LayerStack {
     /// Returns the divisions that a layer on top of these should keep, oldest first.
     pub fn list_divisions(&self) -> Vec<Arc<Divisions>> {
         Vec::from_iter(self.layers.iter().map(|layer| layer.divisions.clone()))
+    }
+
+    /// Returns the prefix lengths that the sketches of a layer on top of these should keep. They
+    /// affect only speed, so a directory that cannot be read is skipped.
+    pub(crate) async fn read_prefix_lengths(&self, priority: Priority) -> Option<PrefixLengths> {
+        for layer in &self.layers {
+            if let Ok(directory) = layer.read_sketch_directory(priority).await
+                && !directory.trees.is_empty()
+            {
+                return Some(directory.prefix_lengths.clone());
+            }
+        }
+        None
     }
 
     /// Returns every page number of the database.

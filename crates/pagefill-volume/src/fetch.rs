@@ -18,7 +18,7 @@ use crate::{Volume, VolumeError};
 
 pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
 /// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
-const MAX_URGENT_PAGE_COUNT: usize = 128;
+const MAX_URGENT_PAGE_COUNT: usize = 256;
 const URGENT_GAP_BYTES: u64 = 8 << 10;
 pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
@@ -60,8 +60,10 @@ pub struct FetchOptions {
     /// Bytes to read on each side of a page that is stored outside the subtrees, where the rest of
     /// its overflow chain may lie in any order.
     pub unordered_bytes: u64,
-    /// Reads an interior page without its leaves, as the caller knows which of them it needs.
-    pub skips_descents: bool,
+    /// Leaves out the overflow chains of the pages, as the caller knows which of them it needs.
+    pub skips_chains: bool,
+    /// The leaf whose overflow chain the page starts. Reading ahead ends with that leaf's chains.
+    pub chain_owner: Option<PageNumber>,
 }
 
 /// Fails if there is a page that no layer holds.
@@ -219,8 +221,7 @@ impl Volume {
         let mut indexed_pages = RoaringBitmap::new();
         for &page_number in pages {
             let is_requested = self.is_subtree_root(page_number) && self.is_being_read(page_number);
-            let descends = !options.skips_descents && !is_requested;
-            match descends
+            match (!is_requested)
                 .then(|| self.start_descent(stack, page_number))
                 .flatten()
             {
@@ -228,7 +229,7 @@ impl Volume {
                 None => drop(indexed_pages.insert(page_number)),
             }
         }
-        if !is_bulk {
+        if !is_bulk && !options.skips_chains {
             self.start_chain_reads(stack, &indexed_pages, priority);
         }
         let (assignments, unassigned_pages) = stack.assign_pages(indexed_pages);
@@ -246,6 +247,13 @@ impl Volume {
                             layer.find_boundary_before(range.start, options.read_behind_bytes);
                     }
                     let mut extra_bytes = options.read_ahead_bytes;
+                    if let Some(chains) = options
+                        .chain_owner
+                        .and_then(|leaf| layer.locate_chains(leaf))
+                        && chains.contains(&range.start)
+                    {
+                        extra_bytes = extra_bytes.min(chains.end.saturating_sub(range.end));
+                    }
                     if let (Some(page), distance @ 1..) = (pages.min(), options.unordered_bytes)
                         && layer.find_unordered_range().contains(&range.start)
                     {

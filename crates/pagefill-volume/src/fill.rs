@@ -151,11 +151,11 @@ impl Volume {
         self.state.read().base.stack.layers[0].has_local_sections()
     }
 
-    /// Copies the snapshot's index and hints to the disk. A complete volume needs them only for its peers.
+    /// Copies the snapshot's index and sketches to the disk. A complete volume needs them only for its peers.
     pub async fn download_snapshot_sections(&self) -> Result<(), VolumeError> {
         let (stack, download) = (self.get_base_stack(), self.plan_download(None));
         stack.layers[0].download_index(download).await?;
-        Ok(stack.layers[0].download_hints(download).await?)
+        self.copy_sketches(&stack, download).await
     }
 
     async fn scrub(self: &Arc<Self>) -> Result<(), VolumeError> {

@@ -62,7 +62,7 @@ impl PageBatch {
 }
 
 impl Volume {
-    /// Returns `range` of a layer's index or hints, if they are local. It reads the disk.
+    /// Returns `range` of a layer's index or sketches, if they are local. It reads the disk.
     pub fn read_local_blocks(&self, layer_id: LayerId, range: Range<u64>) -> Option<Bytes> {
         let stack = self.get_base_stack();
         let layer = (stack.layers.iter()).find(|layer| layer.get_id() == layer_id)?;

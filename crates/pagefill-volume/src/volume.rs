@@ -225,7 +225,7 @@ impl Volume {
             && !self.needs_scrub.load(Relaxed)
     }
 
-    /// Returns the disk space of the pages, their checksums, the page indexes and the hints.
+    /// Returns the disk space of the pages, their checksums, the page indexes and the sketches.
     pub fn measure_disk_usage(&self) -> u64 {
         let index_bytes: u64 = self
             .get_base_stack()

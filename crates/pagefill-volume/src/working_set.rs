@@ -1,4 +1,4 @@
-//! A standby's working set within its budget: page indexes, the skeleton, the hot set and hints.
+//! A standby's working set within its budget: page indexes, the skeleton, the hot set and sketches.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ impl Volume {
         (self.log.lock_head().manifest.standby_cache_percent).unwrap_or_default()
     }
 
-    /// Returns the bytes that this tenant's standby has for pages and hints.
+    /// Returns the bytes that this tenant's standby has for pages and sketches.
     pub fn get_standby_budget(&self) -> u64 {
         let page_count = self.get_base_stack().get_page_count();
         (self.get_standby_cache_percent()).get_budget(self.page_size, page_count)
@@ -28,15 +28,7 @@ impl Volume {
     /// Returns how many pages a standby may keep.
     fn get_standby_page_budget(&self, stack: &LayerStack) -> u64 {
         let budget_bytes = self.get_standby_budget();
-        let hint_bytes = match self.has_room_for_hints(stack) {
-            true => stack.layers[0].get_hint_length(),
-            false => 0,
-        };
-        (budget_bytes.saturating_sub(hint_bytes)) / self.page_size.get() as u64
-    }
-
-    fn has_room_for_hints(&self, stack: &LayerStack) -> bool {
-        stack.layers[0].get_hint_length() <= self.get_standby_budget() * 3 / 4
+        budget_bytes.saturating_sub(Self::measure_sketches(stack)) / self.page_size.get() as u64
     }
 
     /// Returns the pages of a standby's budget less a reserve for new commits, which the skeleton and the hot set share.
@@ -145,15 +137,12 @@ impl Volume {
         let hot_pages = self.hot_set.lock().list_recent_pages();
         let hot_pages = self.iter_absent_pages(hot_pages).collect();
         self.copy_pages(stack, hot_pages, peer).await?;
-        if self.has_room_for_hints(stack) {
-            stack.layers[0]
-                .download_hints(self.plan_download(peer))
-                .await?;
-        }
+        self.copy_sketches(stack, self.plan_download(peer)).await?;
+        self.resize_hot_set();
         Ok(())
     }
 
-    /// Brings the page indexes, interior pages, recent pages and hints up to date from the bucket.
+    /// Brings the page indexes, interior pages, recent pages and sketches up to date from the bucket.
     pub async fn maintain_working_set(self: &Arc<Self>) -> Result<(), VolumeError> {
         self.maintain_working_set_from(None).await
     }

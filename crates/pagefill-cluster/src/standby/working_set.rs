@@ -90,7 +90,7 @@ pub(crate) fn record_sent_bytes(byte_count: usize) {
 }
 
 impl Replica {
-    /// Starts to download the snapshot's index and hints as `task`, if the file is complete and lacks them.
+    /// Starts to download the snapshot's index and sketches as `task`, if the file is complete and lacks them.
     /// Only the next standby needs them, which would otherwise read them from the bucket after a failure.
     pub fn keep_snapshot_sections(&self, task: &mut Option<AbortOnDropHandle<()>>) {
         if task.as_ref().is_some_and(|task| !task.is_finished())
@@ -102,7 +102,7 @@ impl Replica {
         let (volume, tenant) = (self.volume.clone(), self.tenant.clone());
         *task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
             if let Err(error) = volume.download_snapshot_sections().await {
-                tracing::warn!(%tenant, %error, "cannot download the snapshot's index and hints");
+                tracing::warn!(%tenant, %error, "cannot download the snapshot's index and sketches");
                 sleep(DOWNLOAD_RETRY_DELAY).await;
             }
         })));

@@ -1,11 +1,11 @@
 //! Turns pages into the byte stream of a layer, in bounded memory.
 
-mod hints;
-mod index_reader;
+mod sketch_plan;
+mod sketches;
 mod trailer;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
 };
 
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
+use self::sketches::SketchWriter;
 use crate::{
     Divisions, FormatError, LayerDescriptor, LayerId, LayerImage, LayerSummary, PageNumber,
     PageSize, PageSource, SEGMENT_BYTES, Subtree, Txid,
@@ -20,6 +21,7 @@ use crate::{
     frame::encode_frame,
     layout::{Layout, list_overflow_pages},
     page_index::pack_entry,
+    sketch::PrefixLengths,
 };
 
 /// A layer of at most this many pages is compressed on one thread. It is in B-tree order only if
@@ -61,6 +63,11 @@ pub struct LayerEncoder {
     /// The first and last overflow page of each B-tree page that has any.
     chain_ends: HashMap<PageNumber, [PageNumber; 2]>,
     older_divisions: Vec<Arc<Divisions>>,
+    older_prefix_lengths: Option<PrefixLengths>,
+    /// The leaves that the subtrees of each tree hold, in storage order.
+    leaves_by_root: BTreeMap<PageNumber, Vec<PageNumber>>,
+    /// `None` until every frame is written.
+    sketch_writer: Option<SketchWriter>,
     /// Pages that no section has taken yet.
     unclaimed_pages: RoaringBitmap,
     next_subtree_index: usize,
@@ -149,6 +156,9 @@ impl LayerEncoder {
             first_entries: HashMap::new(),
             chain_ends: HashMap::new(),
             older_divisions: Vec::new(),
+            older_prefix_lengths: None,
+            leaves_by_root: BTreeMap::new(),
+            sketch_writer: None,
             unclaimed_pages,
             next_subtree_index: 0,
             chain_owners: None,
@@ -164,6 +174,14 @@ impl LayerEncoder {
     pub fn with_older_divisions(self, divisions: Vec<Arc<Divisions>>) -> Self {
         Self {
             older_divisions: divisions,
+            ..self
+        }
+    }
+
+    /// Makes the sketches cut strings as those of the layers below do.
+    pub fn with_older_prefix_lengths(self, older_prefix_lengths: Option<PrefixLengths>) -> Self {
+        Self {
+            older_prefix_lengths,
             ..self
         }
     }
@@ -185,9 +203,10 @@ impl LayerEncoder {
     pub fn encode_segment(&mut self) -> Result<Option<Bytes>, FormatError> {
         while self.trailer.is_none() && (self.output.len() as u64) < SEGMENT_BYTES {
             while self.planned_frames.len() < FRAMES_PER_BATCH && self.plan_frames() {}
-            match self.planned_frames.is_empty() {
-                true => self.encode_trailer()?,
-                false => self.encode_planned_frames()?,
+            if !self.planned_frames.is_empty() {
+                self.encode_planned_frames()?;
+            } else if !self.encode_sketches() {
+                self.encode_trailer()?;
             }
         }
         let remainder = self
@@ -284,6 +303,7 @@ impl LayerEncoder {
     fn plan_subtrees(&mut self) {
         let roots = &self.layout.subtree_roots[self.next_subtree_index..];
         let roots = &roots[..roots.len().min(SUBTREES_PER_BATCH)];
+        let first_index = self.next_subtree_index;
         self.next_subtree_index += roots.len();
         let plan_subtree = |root: &PageNumber| {
             let mut leaves = self.layout.list_leaves(&*self.source, *root);
@@ -300,8 +320,10 @@ impl LayerEncoder {
             (*root, interior_pages, leaves, chains)
         };
         let subtrees: Vec<_> = roots.par_iter().map(plan_subtree).collect();
-        for (root, interior_pages, mut leaves, chains) in subtrees {
+        for (index, (root, interior_pages, mut leaves, chains)) in (first_index..).zip(subtrees) {
             leaves.retain(|page| self.unclaimed_pages.remove(*page));
+            let tree_leaves = self.leaves_by_root.entry(self.layout.subtree_trees[index]);
+            tree_leaves.or_default().extend(&leaves);
             leaves.splice(..0, interior_pages);
             if !leaves.is_empty() {
                 let mut overflow_pages = Vec::new();

@@ -1,19 +1,18 @@
-//! Writes what follows a layer's frames: the hints, the index, the boot frames and the summary.
+//! Writes what follows a layer's frames and sketches: the index, the boot frames and the summary.
 
 use std::{collections::HashMap, ops::Range};
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use super::{LayerEncoder, MAX_SMALL_LAYER_PAGE_COUNT};
+use super::LayerEncoder;
 use crate::{
-    Divisions, FormatError, PageNumber, Subtree, Txid,
+    Divisions, FormatError, PageNumber, Subtree,
     division::{DivisionInput, Extent, divide_trees, join_ranges},
     envelope::Envelope,
     frame::get_pages_per_frame,
-    hint::FIRST_HINT_BLOCK_NUMBER,
     layout::TreeReader,
-    page_index::{BLOCK_PAYLOAD_BYTES, encode_block, encode_index, pack_entry, unpack_entry},
+    page_index::{encode_index, pack_entry, unpack_entry},
 };
 
 /// An index of at most this many entries is in the trailer.
@@ -24,7 +23,7 @@ const MAX_INDEXED_CHAIN_BYTES: u64 = 256 << 10;
 
 impl LayerEncoder {
     /// Returns the frame of the first copy of a page, or an empty range.
-    fn locate_first_copy(&self, page_number: PageNumber) -> Range<u64> {
+    pub(super) fn locate_first_copy(&self, page_number: PageNumber) -> Range<u64> {
         let pages = &self.summary.pages;
         unpack_entry(match self.first_entries.get(&page_number) {
             Some(entry) => *entry,
@@ -67,7 +66,7 @@ impl LayerEncoder {
             },
             locate_subtree: &|root| subtrees.get(&root).cloned().unwrap_or_default(),
             older_divisions: &self.older_divisions,
-            frame_bytes: self.get_offset(),
+            frame_bytes: self.get_offset() - self.summary.sketch_length,
         };
         divide_trees(input, &self.layout.trees)
     }
@@ -101,19 +100,7 @@ impl LayerEncoder {
             });
         }
         self.summary.divisions = self.divide_trees();
-        let hint_offset = self.get_offset();
-        if self.descriptor.first_txid == Txid::FIRST
-            && self.summary.pages.len() > MAX_SMALL_LAYER_PAGE_COUNT
-        {
-            let payloads = self.build_hints();
-            for (number, payload) in
-                (FIRST_HINT_BLOCK_NUMBER..).zip(payloads.chunks(BLOCK_PAYLOAD_BYTES))
-            {
-                encode_block(self.descriptor.id, number, payload, &mut self.output);
-            }
-        }
         self.summary.index_offset = self.get_offset();
-        self.summary.hint_length = self.summary.index_offset - hint_offset;
         let chain_entries = self.list_chain_entries();
         let mut entries = std::mem::take(&mut self.index_entries);
         entries.extend(chain_entries);

@@ -1,8 +1,9 @@
 //! Run-ahead must change no result, and must bring serial misses down to a query's dependency depth.
 
+mod first_round;
 mod gated_store;
-mod hints;
 mod limits;
+mod sketches;
 mod writers;
 
 use std::{path::Path, sync::Arc};
@@ -340,7 +341,6 @@ async fn placeholders_neither_end_a_join_nor_cause_a_scan() {
         INSERT INTO parents SELECT n * 2654435761 % 4294967291, n % 2000, printf('%0100d', n) FROM series;
         INSERT INTO children SELECT id, name FROM parents;";
     let fixture = Fixture::new(schema).await;
-    // An expression has no hint.
     let join = "SELECT parents.name, children.name FROM parents CROSS JOIN children ON parent = id WHERE kind = 700 + 77";
     let (execution, _) = fixture.execute(&[join], false).await;
     assert!(execution.misses.wait_count <= 4, "{:?}", execution.misses);

@@ -15,6 +15,7 @@ use pagefill_format::{
     page_index::{BLOCK_BYTES, IndexBlock},
 };
 use pagefill_store::Priority;
+use rustix::fs::{FallocateFlags, fallocate};
 use tokio::sync::Semaphore;
 
 use super::Layer;
@@ -46,7 +47,7 @@ pub(super) struct BlockSection {
     pub range: Range<u64>,
     /// The number of the first block in its checksum.
     first_number: u64,
-    file: OnceLock<File>,
+    file: OnceLock<Arc<File>>,
 }
 
 impl BlockSection {
@@ -93,13 +94,24 @@ impl BlockSection {
         Some(block.into())
     }
 
-    fn split_range(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let (starts, end) = (
-            self.range.clone().step_by(SECTION_READ_BYTES as usize),
-            self.range.end,
-        );
-        starts.map(move |start| start..(start + SECTION_READ_BYTES).min(end))
+    /// Frees the disk space of `range` of the layer, whose blocks then fail their checksums.
+    pub async fn discard_range(&self, range: Range<u64>) {
+        if let Some(file) = self.file.get().cloned().filter(|_| !range.is_empty()) {
+            let (offset, flags) = (
+                range.start - self.range.start,
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            );
+            // A failure costs only that space, until compaction replaces the layer.
+            _ = run_blocking(move || fallocate(&file, flags, offset, range.end - range.start))
+                .await;
+        }
     }
+}
+
+fn split_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    (range.step_by(SECTION_READ_BYTES as usize))
+        .map(move |start| start..(start + SECTION_READ_BYTES).min(end))
 }
 
 impl Layer {
@@ -115,12 +127,12 @@ impl Layer {
         self.read_verified(range, priority, verify).await
     }
 
-    /// Reads the whole index and the hints, and fails unless every block has a valid checksum.
+    /// Reads the whole index and the sketches, and fails unless every block has a valid checksum.
     pub(crate) async fn verify_index(&self, priority: Priority) -> Result<(), StorageError> {
-        for section in [&self.hints, &self.index] {
+        for section in [&self.sketches, &self.index] {
             let verify_range =
                 async |range| self.read_blocks(section, range, priority).await.map(drop);
-            stream::iter(section.split_range())
+            stream::iter(split_range(section.range.clone()))
                 .map(Ok)
                 .try_for_each_concurrent(BLOCK_READ_CONCURRENCY, verify_range)
                 .await?;
@@ -130,7 +142,7 @@ impl Layer {
 
     /// Returns `range` of the layer, unverified, if the local copy of one section holds it. It reads the disk.
     pub fn read_local_blocks(&self, range: Range<u64>) -> Option<Bytes> {
-        let mut sections = [&self.hints, &self.index].into_iter();
+        let mut sections = [&self.sketches, &self.index].into_iter();
         let section = sections
             .find(|section| section.range.start <= range.start && range.end <= section.range.end)?;
         let mut bytes = vec![0; range.end.checked_sub(range.start)? as usize];
@@ -159,38 +171,61 @@ impl Layer {
         self.read_blocks(section, range, download.priority).await
     }
 
-    pub(super) async fn download_section(
+    /// Writes `range` of the layer, which is whole blocks of `section`, to that section's `file`.
+    async fn copy_blocks(
         &self,
         section: &BlockSection,
+        file: &Arc<File>,
+        range: Range<u64>,
         download: SectionDownload<'_>,
     ) -> Result<(), StorageError> {
-        if section.is_downloaded() || section.range.is_empty() {
-            return Ok(());
-        }
-        let file = Arc::new(create_unlinked_file(download.directory).await?);
-        let copy_blocks = async |range: Range<u64>| {
+        let copy_range = async |range: Range<u64>| {
             let (offset, file) = (range.start - section.range.start, file.clone());
             let bytes = self.download_blocks(section, range, download).await?;
             run_blocking(move || file.write_all_at(&bytes, offset))
                 .await
                 .map_err(StorageError::for_path(download.directory))
         };
-        stream::iter(section.split_range())
+        stream::iter(split_range(range))
             .map(Ok)
-            .try_for_each_concurrent(BLOCK_READ_CONCURRENCY, copy_blocks)
-            .await?;
-        if let Some(file) = Arc::into_inner(file) {
+            .try_for_each_concurrent(BLOCK_READ_CONCURRENCY, copy_range)
+            .await
+    }
+
+    pub(super) async fn download_section(
+        &self,
+        section: &BlockSection,
+        download: SectionDownload<'_>,
+    ) -> Result<(), StorageError> {
+        if !section.is_downloaded() && !section.range.is_empty() {
+            let file = Arc::new(create_unlinked_file(download.directory).await?);
+            (self.copy_blocks(section, &file, section.range.clone(), download)).await?;
             section.file.get_or_init(|| file);
         }
         Ok(())
     }
 
-    /// Returns the disk space that the index and the hints occupy.
+    /// Adds `range` of the layer to a sparse copy of `section`, in which a missing block fails its checksum.
+    pub(super) async fn download_range(
+        &self,
+        section: &BlockSection,
+        range: Range<u64>,
+        download: SectionDownload<'_>,
+    ) -> Result<(), StorageError> {
+        let file = match section.file.get() {
+            _ if range.is_empty() => return Ok(()),
+            Some(file) => file,
+            None => {
+                let file = create_unlinked_file(download.directory).await?;
+                section.file.get_or_init(|| file.into())
+            }
+        };
+        self.copy_blocks(section, file, range, download).await
+    }
+
+    /// Returns the disk space that the index and the sketches occupy.
     pub fn measure_disk_usage(&self) -> u64 {
-        let sections = [&self.hints, &self.index].into_iter();
-        (sections
-            .filter(|section| section.is_downloaded())
-            .map(BlockSection::get_length))
-        .sum()
+        let index_bytes = self.index.is_downloaded().then(|| self.index.get_length());
+        index_bytes.unwrap_or(0) + self.measure_local_sketches()
     }
 }

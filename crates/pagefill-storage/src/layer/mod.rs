@@ -1,8 +1,8 @@
 //! Opens one layer from its trailer, and reads its frames by ranged requests.
 
 mod blocks;
-mod hints;
 mod index;
+mod sketches;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -17,14 +17,14 @@ use pagefill_format::{
     PageNumber, PageSize, SEGMENT_BYTES, Subtree,
     envelope::Envelope,
     frame::{Frame, measure_whole_frames},
-    hint::FIRST_HINT_BLOCK_NUMBER,
     page_index::get_index_length,
+    sketch::FIRST_SKETCH_BLOCK_NUMBER,
 };
 use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use self::blocks::BlockSection;
+use self::{blocks::BlockSection, sketches::LocalSketches};
 pub use self::{
     blocks::{BlockSource, SectionDownload},
     index::BulkRead,
@@ -55,7 +55,8 @@ pub struct Layer {
     page_size: PageSize,
     /// Sorted by root.
     subtrees: Vec<SubtreeExtent>,
-    hints: BlockSection,
+    sketches: BlockSection,
+    local_sketches: LocalSketches,
     index: BlockSection,
     boot_frames: HashMap<PageNumber, Range<u64>>,
     cached_blocks: Mutex<BTreeMap<u64, Bytes>>,
@@ -198,7 +199,7 @@ impl Layer {
 
         let (subtrees, end) = locate_subtrees(&summary.subtrees);
         let frame_end =
-            (summary.index_offset.checked_sub(summary.hint_length)).ok_or_else(reject)?;
+            (summary.index_offset.checked_sub(summary.sketch_length)).ok_or_else(reject)?;
         let is_consistent = trailer.len() as u64 == descriptor.length - descriptor.trailer_offset
             && summary.nonce == descriptor.id.nonce
             && end <= frame_end
@@ -235,7 +236,8 @@ impl Layer {
             bucket,
             page_size,
             subtrees,
-            hints: BlockSection::new(frame_end..summary.index_offset, FIRST_HINT_BLOCK_NUMBER),
+            sketches: BlockSection::new(frame_end..summary.index_offset, FIRST_SKETCH_BLOCK_NUMBER),
+            local_sketches: LocalSketches::default(),
             index,
             boot_frames,
             cached_blocks: Mutex::default(),
@@ -290,7 +292,7 @@ impl Layer {
     pub fn find_boundary_before(&self, offset: u64, max_distance: u64) -> u64 {
         let starts = self.subtrees.iter().map(|subtree| subtree.start).chain([0]);
         let is_near = |start: &u64| {
-            offset < self.hints.range.start && offset.abs_diff(*start) <= max_distance
+            offset < self.sketches.range.start && offset.abs_diff(*start) <= max_distance
         };
         starts.filter(is_near).fold(offset, u64::min)
     }
@@ -325,7 +327,7 @@ impl Layer {
 
     /// Returns the range of all frames that the trailer does not hold.
     pub fn get_frame_range(&self) -> Range<u64> {
-        0..self.hints.range.start
+        0..self.sketches.range.start
     }
 
     /// Returns the range of the frames that belong to no subtree.
@@ -413,7 +415,7 @@ impl Layer {
         priority: Priority,
     ) -> Result<FrameRun, StorageError> {
         let end = (range.end + extra_bytes)
-            .min(self.hints.range.start)
+            .min(self.sketches.range.start)
             .max(range.end);
         let measure =
             |bytes: &[u8]| measure_whole_frames(bytes).max((range.end - range.start) as usize);

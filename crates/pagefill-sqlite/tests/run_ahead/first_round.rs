@@ -1,11 +1,11 @@
-//! Which reads the first round of a prefetch has, through lookup hints and placeholders.
+//! Which reads the first round of a prefetch has, through sketches and placeholders.
 
 use crate::*;
 
 impl Fixture {
     /// Prefetches `sql` on a new standby while the store answers none of the first `stalled_count`
     /// reads until all of them are sent. Returns the number of reads in all.
-    async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
+    pub async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
         let requests = vec![StreamRequest::Execute { stmt }];
         let workload = Arc::new(Workload::new(
             requests,
@@ -41,7 +41,7 @@ impl Fixture {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn hints_fetch_rows_together_with_their_index_leaf() {
+async fn sketches_fetch_rows_together_with_their_index_leaf() {
     for (encoding, id, options) in [
         (
             "UTF-8",
@@ -107,7 +107,7 @@ async fn hints_fetch_rows_together_with_their_index_leaf() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn hints_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
+async fn sketches_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
     // The row, its two index leaves, and with a text key the leaf of that key's index.
     for (key_type, read_count) in [("INTEGER", 3), ("TEXT", 4)] {
         let schema = format!(
@@ -155,7 +155,7 @@ const WORKSPACE_SCHEMA: &str = "PRAGMA page_size = 1024;
     INSERT INTO tasks SELECT n, printf('code-%d', n * 7919 % 20011), n * 7919 % 20011, randomblob(400) FROM series;";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_constant_first_column_of_an_index_has_no_hint() {
+async fn a_constant_first_column_of_an_index_selects_no_other_rows() {
     let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
     let sql = "SELECT body FROM tasks WHERE workspace = 'production' AND code = 'code-4321'";
     let stmt = Stmt::new(sql, Vec::new());

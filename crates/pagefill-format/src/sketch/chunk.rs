@@ -1,0 +1,344 @@
+//! A chunk holds the sketches of neighbouring leaves, column by column, so that they compress well.
+
+use std::ops::Range;
+
+use super::{PrefixLengths, prefix::count_shared_bytes};
+use crate::{
+    PageNumber,
+    btree::{
+        BtreePage, Column, TABLE_LEAF, get_column_length, get_local_payload_length, push_varint,
+        split_record, take_varint,
+    },
+    frame::{compress_payload, decompress_payload},
+};
+
+const MAX_RAW_BYTES: usize = 256 << 10;
+const LEAF_HEADER_BYTES: usize = 8;
+/// SQLite's limit on the columns of a table, and a rowid.
+const MAX_COLUMN_COUNT: usize = 2001;
+/// The streams before those of the columns.
+const LEAF_STREAM: usize = 0;
+const CELL_STREAM: usize = 1;
+const ROWID_STREAM: usize = 2;
+const FIRST_COLUMN_STREAM: usize = 3;
+/// The tag of every integer. Other tags are serial types.
+const INTEGER_TAG: u64 = 1;
+
+/// The columns whose values a sketch keeps. Bit 63 also stands for all later columns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ColumnMask(u64);
+
+impl ColumnMask {
+    pub const ALL: Self = Self(u64::MAX);
+
+    pub fn contains(self, column_index: usize) -> bool {
+        self.0 >> column_index.min(63) & 1 == 1
+    }
+
+    pub fn insert(&mut self, column_index: usize) {
+        self.0 |= 1 << column_index.min(63);
+    }
+}
+
+/// A valid leaf page with the rows of a true one. What the sketch left out of them is zero or empty.
+#[derive(Clone, Debug)]
+pub struct LeafSketch {
+    pub page: Vec<u8>,
+    /// The strings in `page` of which only a prefix is true.
+    pub cut_strings: Vec<Range<usize>>,
+}
+
+/// The previous value of a column, against which the next is encoded.
+#[derive(Clone, Default)]
+struct ColumnState {
+    integer: i64,
+    bytes: Vec<u8>,
+}
+
+fn push_delta(stream: &mut Vec<u8>, previous: &mut i64, value: i64) {
+    let delta = value.wrapping_sub(std::mem::replace(previous, value));
+    push_varint(stream, (delta << 1 ^ delta >> 63) as u64);
+}
+
+fn take_delta(stream: &mut &[u8], previous: &mut i64) -> Option<i64> {
+    let field = take_varint(stream)?;
+    *previous = previous.wrapping_add((field >> 1) as i64 ^ -((field & 1) as i64));
+    Some(*previous)
+}
+
+/// Returns the chunk of `leaves`, or nothing if it would be too large.
+pub(crate) fn encode_chunk<'a>(
+    leaves: impl Iterator<Item = (PageNumber, BtreePage<'a>)>,
+    mask: ColumnMask,
+    prefix_lengths: &PrefixLengths,
+) -> Vec<u8> {
+    let (mut streams, mut states) = (
+        vec![Vec::new(); FIRST_COLUMN_STREAM],
+        Vec::<ColumnState>::new(),
+    );
+    let [mut last_leaf, mut last_rowid, mut last_overflow_page] = [0; 3];
+    for (page_number, leaf) in leaves {
+        push_delta(
+            &mut streams[LEAF_STREAM],
+            &mut last_leaf,
+            page_number.into(),
+        );
+        let mut cell_count = 0;
+        for cell in leaf.iter_cells() {
+            let (mut header, mut body) = split_record(cell.local_payload).unwrap_or_default();
+            let has_overflow = cell.first_overflow_page.is_some();
+            let serial_types = std::iter::from_fn(|| take_varint(&mut header));
+            let mut column_count = 0;
+            for (index, serial_type) in serial_types.take(MAX_COLUMN_COUNT).enumerate() {
+                if index == states.len() {
+                    states.push(ColumnState::default());
+                    streams.extend([Vec::new(), Vec::new()]);
+                }
+                let length = get_column_length(serial_type) as usize;
+                let bytes = body.split_off(..length.min(body.len())).unwrap_or_default();
+                let state = &mut states[index];
+                let [tags, values, ..] = &mut streams[FIRST_COLUMN_STREAM + 2 * index..] else {
+                    unreachable!("each state has two streams");
+                };
+                column_count += 1;
+                match serial_type {
+                    0 | 10 | 11 => tags.push(0),
+                    1..=6 | 8 | 9 => {
+                        let value = Column { serial_type, bytes }.to_integer().unwrap_or(0);
+                        // The length of an overflowing record decides which columns are on its leaf.
+                        let omitted_value = match has_overflow && length > 0 {
+                            true => 1 << (8 * length - 2),
+                            false => 0,
+                        };
+                        let is_kept = mask.contains(index) && bytes.len() == length;
+                        tags.push(INTEGER_TAG as u8);
+                        push_delta(
+                            values,
+                            &mut state.integer,
+                            if is_kept { value } else { omitted_value },
+                        );
+                    }
+                    _ => {
+                        let is_kept = mask.contains(index);
+                        let has_length = is_kept || has_overflow || serial_type == 7;
+                        let prefix_length =
+                            prefix_lengths.get_prefix_length(length).min(bytes.len());
+                        let prefix = &bytes[..if is_kept { prefix_length } else { 0 }];
+                        push_varint(
+                            tags,
+                            if has_length {
+                                serial_type
+                            } else {
+                                12 + serial_type % 2
+                            },
+                        );
+                        tags.push(prefix.len() as u8);
+                        if !prefix.is_empty() {
+                            let shared_length = count_shared_bytes(&state.bytes, prefix);
+                            values.push(shared_length as u8);
+                            values.extend(&prefix[shared_length..]);
+                            prefix.clone_into(&mut state.bytes);
+                        }
+                    }
+                }
+            }
+            push_varint(
+                &mut streams[CELL_STREAM],
+                column_count << 1 | u64::from(has_overflow),
+            );
+            if leaf.is_table() {
+                push_delta(&mut streams[ROWID_STREAM], &mut last_rowid, cell.rowid);
+            }
+            if let Some(page_number) = cell.first_overflow_page {
+                push_delta(
+                    &mut streams[ROWID_STREAM],
+                    &mut last_overflow_page,
+                    page_number.into(),
+                );
+            }
+            cell_count += 1;
+        }
+        push_varint(
+            &mut streams[LEAF_STREAM],
+            cell_count << 1 | u64::from(leaf.is_table()),
+        );
+    }
+    let mut raw = Vec::new();
+    for stream in streams {
+        push_varint(&mut raw, stream.len() as u64);
+        raw.extend(stream);
+    }
+    match raw.len() <= MAX_RAW_BYTES {
+        true => compress_payload(&raw),
+        false => Vec::new(),
+    }
+}
+
+/// Returns the serial type of the shortest encoding of `value`.
+fn choose_serial_type(value: i64) -> u64 {
+    match (72 - (value ^ value >> 63).leading_zeros()) / 8 {
+        _ if value == 0 || value == 1 => 8 + value as u64,
+        byte_count @ ..=4 => byte_count.into(),
+        5 | 6 => 5,
+        _ => 6,
+    }
+}
+
+/// A record whose body ends at the size of a page.
+#[derive(Default)]
+struct RecordBuilder {
+    serial_types: Vec<u8>,
+    body: Vec<u8>,
+    body_length: u64,
+    /// As ranges of `body`.
+    cut_strings: Vec<Range<usize>>,
+}
+
+impl RecordBuilder {
+    fn push_column(&mut self, serial_type: u64, prefix: &[u8], usable_size: usize) {
+        let (start, length) = (self.body.len(), get_column_length(serial_type));
+        push_varint(&mut self.serial_types, serial_type);
+        self.body_length = self.body_length.saturating_add(length);
+        self.body.extend(prefix);
+        self.body
+            .resize(self.body_length.min(usable_size as u64) as usize, 0);
+        if (1..length).contains(&(prefix.len() as u64)) {
+            self.cut_strings
+                .push(start..start.saturating_add(length as usize));
+        }
+    }
+
+    /// Adds the record to `sketch` as cell `cell_index`, just below `content_offset`, and empties this builder.
+    fn write_cell(
+        &mut self,
+        sketch: &mut LeafSketch,
+        (cell_index, content_offset): (usize, &mut usize),
+        rowid: Option<i64>,
+        first_overflow_page: PageNumber,
+    ) -> Option<()> {
+        let header_length =
+            self.serial_types.len() + if self.serial_types.len() < 127 { 1 } else { 2 };
+        let payload_length = self.body_length.checked_add(header_length as u64)?;
+        let local_length =
+            get_local_payload_length(sketch.page.len(), rowid.is_some(), payload_length);
+        let mut cell = Vec::with_capacity(local_length + 24);
+        push_varint(&mut cell, payload_length);
+        rowid.inspect(|rowid| push_varint(&mut cell, *rowid as u64));
+        let (body_start, local_end) = (cell.len() + header_length, cell.len() + local_length);
+        push_varint(&mut cell, header_length as u64);
+        cell.append(&mut self.serial_types);
+        cell.append(&mut self.body);
+        cell.truncate(local_end);
+        if (local_length as u64) < payload_length {
+            cell.extend(first_overflow_page.to_be_bytes());
+        }
+        let pointer_offset = LEAF_HEADER_BYTES + 2 * cell_index;
+        *content_offset = (content_offset.checked_sub(cell.len().max(4)))
+            .filter(|offset| *offset >= pointer_offset + 2)?;
+        sketch.page[*content_offset..][..cell.len()].copy_from_slice(&cell);
+        sketch.page[pointer_offset..][..2].copy_from_slice(&(*content_offset as u16).to_be_bytes());
+        let local_strings = self
+            .cut_strings
+            .drain(..)
+            .filter(|range| range.end <= local_end.saturating_sub(body_start));
+        let offset = *content_offset + body_start;
+        (sketch.cut_strings)
+            .extend(local_strings.map(|range| offset + range.start..offset + range.end));
+        self.body_length = 0;
+        Some(())
+    }
+}
+
+/// Returns the sketch of `leaf` as a page of `usable_size` bytes, if `chunk` has one.
+pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option<LeafSketch> {
+    (usable_size >= 480).then_some(())?;
+    let raw = decompress_payload(chunk, MAX_RAW_BYTES)?;
+    let mut remainder = &raw[..];
+    let mut streams = Vec::from_iter(std::iter::from_fn(|| {
+        let length = usize::try_from(take_varint(&mut remainder)?).ok()?;
+        remainder.split_off(..length)
+    }));
+    let ([leaves, cells, rowids], columns) = streams.split_first_chunk_mut()?;
+    let columns = columns.as_chunks_mut::<2>().0;
+    let mut states = vec![ColumnState::default(); columns.len()];
+    let [mut last_leaf, mut last_rowid, mut last_overflow_page] = [0; 3];
+    let mut sketch = LeafSketch {
+        page: vec![0; usable_size],
+        cut_strings: Vec::new(),
+    };
+    let (mut record, mut content_offset) = (RecordBuilder::default(), usable_size);
+    loop {
+        let is_requested = take_delta(leaves, &mut last_leaf)? == i64::from(leaf);
+        let field = take_varint(leaves)?;
+        let (cell_count, is_table) = ((field >> 1) as usize, field & 1 == 1);
+        for cell_index in 0..cell_count {
+            let field = take_varint(cells)?;
+            let (column_count, has_overflow) = ((field >> 1) as usize, field & 1 == 1);
+            for ([tags, values], state) in
+                columns.get_mut(..column_count)?.iter_mut().zip(&mut states)
+            {
+                match take_varint(tags)? {
+                    0 if is_requested => record.push_column(0, &[], usable_size),
+                    0 => {}
+                    INTEGER_TAG => {
+                        let value = take_delta(values, &mut state.integer)?;
+                        if is_requested {
+                            let serial_type = choose_serial_type(value);
+                            let start = 8 - get_column_length(serial_type) as usize;
+                            record.push_column(
+                                serial_type,
+                                &value.to_be_bytes()[start..],
+                                usable_size,
+                            );
+                        }
+                    }
+                    serial_type => {
+                        let prefix_length = usize::from(*tags.split_off_first()?);
+                        if prefix_length > 0 {
+                            state
+                                .bytes
+                                .truncate(usize::from(*values.split_off_first()?));
+                            let suffix_length = prefix_length.checked_sub(state.bytes.len())?;
+                            state
+                                .bytes
+                                .extend_from_slice(values.split_off(..suffix_length)?);
+                        }
+                        if is_requested {
+                            record.push_column(
+                                serial_type,
+                                &state.bytes[..prefix_length],
+                                usable_size,
+                            );
+                        }
+                    }
+                }
+            }
+            let rowid = match is_table {
+                true => Some(take_delta(rowids, &mut last_rowid)?),
+                false => None,
+            };
+            let first_overflow_page = match has_overflow {
+                true => take_delta(rowids, &mut last_overflow_page)? as PageNumber,
+                false => 0,
+            };
+            if is_requested {
+                record.write_cell(
+                    &mut sketch,
+                    (cell_index, &mut content_offset),
+                    rowid,
+                    first_overflow_page,
+                )?;
+            }
+        }
+        if is_requested {
+            sketch.page[0] = if is_table {
+                TABLE_LEAF
+            } else {
+                crate::btree::INDEX_LEAF
+            };
+            sketch.page[3..5].copy_from_slice(&(cell_count as u16).to_be_bytes());
+            sketch.page[5..7].copy_from_slice(&(content_offset as u16).to_be_bytes());
+            return Some(sketch);
+        }
+    }
+}
