@@ -6,8 +6,8 @@ use super::{PrefixLengths, prefix::count_shared_bytes};
 use crate::{
     PageNumber,
     btree::{
-        BtreePage, Column, TABLE_LEAF, get_column_length, get_local_payload_length, push_varint,
-        split_record, take_varint,
+        BtreePage, Column, INDEX_LEAF, TABLE_LEAF, get_column_length, get_local_payload_length,
+        push_varint, split_record, take_varint,
     },
     frame::{compress_payload, decompress_payload},
 };
@@ -331,14 +331,109 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
             }
         }
         if is_requested {
-            sketch.page[0] = if is_table {
-                TABLE_LEAF
-            } else {
-                crate::btree::INDEX_LEAF
-            };
+            sketch.page[0] = if is_table { TABLE_LEAF } else { INDEX_LEAF };
             sketch.page[3..5].copy_from_slice(&(cell_count as u16).to_be_bytes());
             sketch.page[5..7].copy_from_slice(&(content_offset as u16).to_be_bytes());
             return Some(sketch);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::btree::iter_columns;
+
+    const USABLE_SIZE: usize = 1000;
+
+    /// Returns a table leaf of rows with a rowid, an integer, a key of 40 bytes and a body, the last one overflowing.
+    fn create_leaf() -> Vec<u8> {
+        let mut leaf = LeafSketch {
+            page: vec![0; USABLE_SIZE],
+            cut_strings: Vec::new(),
+        };
+        let (mut record, mut content_offset) = (RecordBuilder::default(), USABLE_SIZE);
+        let rows = [
+            (i64::MIN, i64::MAX, 9),
+            (-1, -129, 0),
+            (7, 1, 30),
+            (i64::MAX, 1 << 40, 2000),
+        ];
+        for (index, (rowid, value, body_length)) in rows.into_iter().enumerate() {
+            let serial_type = choose_serial_type(value);
+            let start = 8 - get_column_length(serial_type) as usize;
+            record.push_column(serial_type, &value.to_be_bytes()[start..], USABLE_SIZE);
+            record.push_column(13 + 2 * 40, &[b'a' + index as u8; 40], USABLE_SIZE);
+            record.push_column(
+                12 + 2 * body_length,
+                &vec![1; body_length as usize],
+                USABLE_SIZE,
+            );
+            (record.write_cell(&mut leaf, (index, &mut content_offset), Some(rowid), 77)).unwrap();
+        }
+        (leaf.page[0], leaf.page[4]) = (TABLE_LEAF, rows.len() as u8);
+        leaf.page
+    }
+
+    fn create_chunk(page: &[u8]) -> Vec<u8> {
+        let leaves =
+            [9, 5].map(|number| (number, BtreePage::parse(number, page, USABLE_SIZE).unwrap()));
+        encode_chunk(
+            leaves.into_iter(),
+            ColumnMask(0b11),
+            &PrefixLengths::default(),
+        )
+    }
+
+    #[test]
+    fn a_sketch_keeps_rowids_key_prefixes_and_overflow_pages() {
+        let page = create_leaf();
+        let chunk = create_chunk(&page);
+        assert!(decode_leaf(&chunk, 6, USABLE_SIZE).is_none());
+        let sketch = decode_leaf(&chunk, 5, USABLE_SIZE).unwrap();
+        let [actual, expected] =
+            [&sketch.page, &page].map(|page| BtreePage::parse(5, page, USABLE_SIZE).unwrap());
+        assert_eq!((actual.cell_count, sketch.cut_strings.len()), (4, 4));
+        for (index, (actual, expected)) in
+            actual.iter_cells().zip(expected.iter_cells()).enumerate()
+        {
+            let [actual_links, expected_links] = [actual, expected]
+                .map(|cell| (cell.rowid, cell.first_overflow_page, cell.overflow_length));
+            assert_eq!(actual_links, expected_links);
+            let [actual, expected] =
+                [actual, expected].map(|cell| Vec::from_iter(iter_columns(cell.local_payload)));
+            assert_eq!(actual[0], expected[0]);
+            assert_eq!(
+                actual[1].bytes,
+                [&expected[1].bytes[..24], &[0; 16]].concat()
+            );
+            assert_eq!(
+                actual[1].bytes,
+                &sketch.page[sketch.cut_strings[index].clone()]
+            );
+            assert!(actual.get(2).is_none_or(|body| body.bytes.is_empty()));
+        }
+    }
+
+    #[test]
+    fn a_damaged_chunk_is_decoded_or_rejected() {
+        let raw = decompress_payload(&create_chunk(&create_leaf()), MAX_RAW_BYTES).unwrap();
+        let (mut random, mut decoded_count) = (fastrand::Rng::with_seed(0), 0);
+        for _ in 0..20_000 {
+            let mut raw = raw.clone();
+            for _ in 0..random.u8(1..4) {
+                let start = random.usize(..raw.len());
+                let (end, byte) = (raw.len().min(start + random.usize(1..10)), random.u8(..));
+                raw[start..end].fill(byte);
+            }
+            if let Some(sketch) = decode_leaf(&compress_payload(&raw), 5, USABLE_SIZE) {
+                assert!(
+                    (sketch.cut_strings.iter())
+                        .all(|range| sketch.page.get(range.clone()).is_some())
+                );
+                decoded_count += 1;
+            }
+        }
+        assert!((1000..19_000).contains(&decoded_count), "{decoded_count}");
     }
 }

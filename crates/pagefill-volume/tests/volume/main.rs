@@ -14,6 +14,7 @@ mod peer;
 mod resources;
 mod scan;
 mod server;
+mod sketches;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/storage/support.rs"]
 mod support;
