@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 
 use crate::{
     PageNumber, PointerMaps,
-    btree::{BtreePage, DatabaseHeader, MAX_TREE_HEIGHT, read_u32},
+    btree::{BtreePage, Cell, DatabaseHeader, MAX_TREE_HEIGHT, read_u32},
     schema::{SchemaEntry, list_schema_entries},
 };
 
@@ -50,6 +50,20 @@ impl TreeReader<'_> {
     ) -> Option<T> {
         let page = self.source.read_page(page_number).ok()?;
         BtreePage::parse(page_number, &page, self.usable_size).map(read)
+    }
+
+    /// Returns the payload of `cell`, as far as about `max_overflow_bytes` of its chain are readable.
+    pub fn read_payload(&self, cell: Cell, max_overflow_bytes: u64) -> Vec<u8> {
+        let (mut payload, mut next_page) = (cell.local_payload.to_vec(), cell.first_overflow_page);
+        let length = payload.len() + cell.overflow_length.min(max_overflow_bytes) as usize;
+        while payload.len() < length
+            && let Some(Ok(page)) = next_page.map(|page| self.source.read_page(page))
+            && let Some(bytes) = page.get(4..self.usable_size)
+        {
+            next_page = read_u32(&page, 0);
+            payload.extend(bytes);
+        }
+        payload
     }
 
     pub fn list_children(&self, page_number: PageNumber) -> Vec<PageNumber> {

@@ -2,7 +2,7 @@
 
 use crate::{
     PageNumber,
-    btree::{BtreePage, Cell, iter_columns, read_u32},
+    btree::{BtreePage, Cell, iter_columns},
     layout::TreeReader,
 };
 
@@ -26,15 +26,7 @@ impl SchemaEntry {
 }
 
 fn parse_entry(reader: &TreeReader, cell: Cell) -> Option<SchemaEntry> {
-    let mut payload = cell.local_payload.to_vec();
-    let mut next_page = cell.first_overflow_page;
-    for _ in 0..(cell.overflow_length.min(MAX_SQL_BYTES)).div_ceil(reader.usable_size as u64 - 4) {
-        let Ok(overflow) = reader.source.read_page(next_page?) else {
-            break;
-        };
-        next_page = read_u32(&overflow, 0);
-        payload.extend(overflow.get(4..reader.usable_size)?);
-    }
+    let payload = reader.read_payload(cell, MAX_SQL_BYTES);
     let columns = Vec::from_iter(iter_columns(&payload).take(5));
     let get_text = |index: usize| -> Vec<u8> {
         let bytes = columns.get(index).map_or(&[][..], |column| column.bytes);

@@ -159,26 +159,25 @@ impl SketchReader {
         }
     }
 
-    /// Writes the sketch of a missing leaf into `page`, the usable part of a page, and returns
-    /// whether it is stale. Returns `None` if there is no sketch of that kind of tree.
+    /// Writes the sketch of a missing leaf into `page`, the usable part of a page, if it has one of that kind of tree.
     pub fn write_sketch(
         &mut self,
         volume: &Volume,
         leaf: PageNumber,
         is_table: bool,
         page: &mut [u8],
-    ) -> Option<bool> {
+    ) -> Option<&FoundSketch> {
         self.directory.as_ref()?;
         if self.sketches.len() * page.len() > MAX_CACHED_SKETCH_BYTES {
             self.sketches.clear();
         }
         let found =
             (self.sketches.entry(leaf)).or_insert_with(|| volume.read_sketch(leaf, page.len()));
-        let FoundSketch { sketch, is_stale } = found
+        let FoundSketch { sketch, .. } = found
             .as_ref()
             .filter(|found| (found.sketch.page[0] == TABLE_LEAF) == is_table)?;
         page.copy_from_slice(&sketch.page);
-        let (cut_strings, is_stale) = (sketch.cut_strings.clone(), *is_stale);
+        let cut_strings = sketch.cut_strings.clone();
         if !cut_strings.is_empty() {
             self.parse_pages();
         }
@@ -199,7 +198,7 @@ impl SketchReader {
                 suffix.make_ascii_lowercase();
             }
         }
-        Some(is_stale)
+        self.sketches.get(&leaf)?.as_ref()
     }
 
     /// Ends a pass. Returns whether it saw a whole string only after a cut copy, and so may have

@@ -82,7 +82,7 @@ pub(crate) struct PredictedMisses {
     pub siblings: BTreeMap<PageNumber, Vec<PageNumber>>,
     /// Overflow and freelist pages, each with how to fetch it.
     pub other_pages: BTreeMap<PageNumber, FetchOptions>,
-    /// Those of `tree_pages` that the pass read as current sketches, which show what is needed after them.
+    /// Those of `tree_pages` whose sketches are current, and show every page that is needed after them.
     pub sketched_pages: BTreeSet<PageNumber>,
     /// The steps to missing pages, and from outlines.
     pub edges: Vec<Edge>,
@@ -272,11 +272,12 @@ impl Trace {
         );
         // A fabricated schema would outlive this speculation in the connection's cache.
         (location.get_root() != 1).then_some(())?;
-        let is_stale = self.sketches.write_sketch(volume, leaf, is_table, page)?;
+        let found = self.sketches.write_sketch(volume, leaf, is_table, page)?;
+        let (is_stale, needs_chains) = (found.is_stale, found.sketch.needs_chains);
         self.record_miss(leaf, true, 1);
         self.misses
             .sketched_pages
-            .extend((!is_stale).then_some(leaf));
+            .extend((!is_stale && !needs_chains).then_some(leaf));
         // The sketch of an index leaf is as full as the leaf, so the pass balances it as the request will.
         if self.is_write && (is_table || is_stale) {
             self.record_siblings(leaf, location);

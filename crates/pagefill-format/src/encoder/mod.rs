@@ -19,7 +19,7 @@ use crate::{
     PageSize, PageSource, SEGMENT_BYTES, Subtree, Txid,
     btree::is_interior_page,
     frame::encode_frame,
-    layout::{Layout, list_overflow_pages},
+    layout::{Layout, TreeReader, list_overflow_pages},
     page_index::pack_entry,
     sketch::PrefixLengths,
 };
@@ -224,6 +224,13 @@ impl LayerEncoder {
             descriptor: self.descriptor,
             trailer: self.trailer?,
         })
+    }
+
+    fn get_tree_reader(&self) -> TreeReader<'_> {
+        TreeReader {
+            source: &*self.source,
+            usable_size: self.layout.usable_size,
+        }
     }
 
     fn get_offset(&self) -> u64 {

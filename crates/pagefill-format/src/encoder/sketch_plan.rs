@@ -41,13 +41,16 @@ struct TreeSample<'a> {
     entry: &'a SchemaEntry,
     leaves: Vec<PageNumber>,
     pages: Vec<(PageNumber, Vec<u8>)>,
-    usable_size: usize,
+    reader: &'a TreeReader<'a>,
 }
 
 impl TreeSample<'_> {
     fn iter_pages(&self) -> impl Iterator<Item = (PageNumber, BtreePage<'_>)> {
         (self.pages.iter()).filter_map(|(number, page)| {
-            Some((*number, BtreePage::parse(*number, page, self.usable_size)?))
+            Some((
+                *number,
+                BtreePage::parse(*number, page, self.reader.usable_size)?,
+            ))
         })
     }
 
@@ -114,8 +117,9 @@ impl TreeSample<'_> {
             .div_ceil(value_count.max(1))
             .max(1);
         let pages = Vec::from_iter(self.iter_pages());
-        let measure_chunk =
-            |pages: &[_]| encode_chunk(pages.iter().copied(), mask, prefix_lengths).len();
+        let measure_chunk = |pages: &[_]| {
+            encode_chunk(self.reader, pages.iter().copied(), mask, prefix_lengths).len()
+        };
         let sample_bytes: usize = pages.chunks(leaves_per_chunk).map(measure_chunk).sum();
         let byte_count = (sample_bytes * self.leaves.len()).checked_div(pages.len())?;
         let (rank, root) = (self.rank_tree(), self.entry.root);
@@ -156,7 +160,7 @@ pub(super) fn plan_sketches(
             entry,
             leaves,
             pages,
-            usable_size: reader.usable_size,
+            reader,
         })
     };
     let samples = Vec::from_iter(entries.iter().filter_map(read_sample));

@@ -11,7 +11,6 @@ use super::{
 use crate::{
     LayerKind, PageNumber, Txid,
     btree::BtreePage,
-    layout::TreeReader,
     page_index::encode_block,
     sketch::{
         BLOCK_MARKER, FIRST_SKETCH_BLOCK_NUMBER, MAX_UNSKETCHED_CHANGE_PAGE_COUNT,
@@ -72,16 +71,12 @@ impl LayerEncoder {
         for leaves in leaves_by_root.values_mut() {
             leaves.retain(|leaf| !self.summary.skeleton_pages.contains(*leaf));
         }
-        let reader = TreeReader {
-            source: &*self.source,
-            usable_size: self.layout.usable_size,
-        };
         let (entries, prefix_lengths) = (
             &self.layout.schema_entries,
-            self.older_prefix_lengths.take(),
+            self.older_prefix_lengths.clone(),
         );
         let (plans, prefix_lengths) = plan_sketches(
-            &reader,
+            &self.get_tree_reader(),
             entries,
             leaves_by_root,
             prefix_lengths,
@@ -121,7 +116,12 @@ impl LayerEncoder {
                 let page = BtreePage::parse(*number, page, self.layout.usable_size)?;
                 (!page.is_interior()).then_some((*number, page))
             });
-            encode_chunk(pages, plan.mask, &writer.directory.prefix_lengths)
+            encode_chunk(
+                &self.get_tree_reader(),
+                pages,
+                plan.mask,
+                &writer.directory.prefix_lengths,
+            )
         };
         let chunks: Vec<_> = runs.par_iter().map(encode_run).collect();
         for (run, chunk) in runs.iter().zip(chunks) {

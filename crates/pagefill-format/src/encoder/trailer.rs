@@ -11,7 +11,6 @@ use crate::{
     division::{DivisionInput, Extent, divide_trees, join_ranges},
     envelope::Envelope,
     frame::get_pages_per_frame,
-    layout::TreeReader,
     page_index::{encode_index, pack_entry, unpack_entry},
 };
 
@@ -55,10 +54,7 @@ impl LayerEncoder {
         };
         let subtrees: HashMap<_, _> = self.summary.subtrees.iter().map(locate_subtree).collect();
         let input = DivisionInput {
-            reader: TreeReader {
-                source: &*self.source,
-                usable_size: self.layout.usable_size,
-            },
+            reader: self.get_tree_reader(),
             boot_pages: self.layout.boot_pages.iter().collect(),
             locate_page: &|page_number| Extent {
                 tree: self.locate_first_copy(page_number),

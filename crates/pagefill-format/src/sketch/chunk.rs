@@ -6,13 +6,16 @@ use super::{PrefixLengths, prefix::count_shared_bytes};
 use crate::{
     PageNumber,
     btree::{
-        BtreePage, Column, INDEX_LEAF, TABLE_LEAF, get_column_length, get_local_payload_length,
-        push_varint, split_record, take_varint,
+        BtreePage, Cell, Column, INDEX_LEAF, TABLE_LEAF, get_column_length,
+        get_local_payload_length, iter_columns, push_varint, split_record, take_varint,
     },
     frame::{compress_payload, decompress_payload},
+    layout::TreeReader,
 };
 
 const MAX_RAW_BYTES: usize = 256 << 10;
+/// The page index locates no longer chains.
+const MAX_OVERFLOW_BYTES: u64 = 256 << 10;
 const LEAF_HEADER_BYTES: usize = 8;
 /// SQLite's limit on the columns of a table, and a rowid.
 const MAX_COLUMN_COUNT: usize = 2001;
@@ -46,6 +49,8 @@ pub struct LeafSketch {
     pub page: Vec<u8>,
     /// The strings in `page` of which only a prefix is true.
     pub cut_strings: Vec<Range<usize>>,
+    /// Whether `page` hides overflow chains that hold keys, and that a request will therefore read.
+    pub needs_chains: bool,
 }
 
 /// The previous value of a column, against which the next is encoded.
@@ -66,8 +71,21 @@ fn take_delta(stream: &mut &[u8], previous: &mut i64) -> Option<i64> {
     Some(*previous)
 }
 
+/// Returns the whole payload of `cell`, if a column of `mask` is in its overflow pages.
+fn read_overflowing_keys(reader: &TreeReader, cell: Cell, mask: ColumnMask) -> Option<Vec<u8>> {
+    cell.first_overflow_page
+        .filter(|_| cell.overflow_length <= MAX_OVERFLOW_BYTES && mask != ColumnMask::ALL)?;
+    let (mut header, _) = split_record(cell.local_payload)?;
+    let serial_types = std::iter::from_fn(|| take_varint(&mut header)).enumerate();
+    let mut overflowing_columns = serial_types.skip(iter_columns(cell.local_payload).count());
+    (overflowing_columns
+        .any(|(index, serial_type)| mask.contains(index) && get_column_length(serial_type) > 0))
+    .then(|| reader.read_payload(cell, MAX_OVERFLOW_BYTES))
+}
+
 /// Returns the chunk of `leaves`, or nothing if it would be too large.
 pub(crate) fn encode_chunk<'a>(
+    reader: &TreeReader,
     leaves: impl Iterator<Item = (PageNumber, BtreePage<'a>)>,
     mask: ColumnMask,
     prefix_lengths: &PrefixLengths,
@@ -83,10 +101,15 @@ pub(crate) fn encode_chunk<'a>(
             &mut last_leaf,
             page_number.into(),
         );
-        let mut cell_count = 0;
+        let (mut cell_count, mut needs_chains) = (0, false);
         for cell in leaf.iter_cells() {
-            let (mut header, mut body) = split_record(cell.local_payload).unwrap_or_default();
-            let has_overflow = cell.first_overflow_page.is_some();
+            // Such a row is sketched without its chain, so that its keys are on the leaf.
+            let whole_payload = read_overflowing_keys(reader, cell, mask);
+            needs_chains |= whole_payload.is_some();
+            let payload = whole_payload.as_deref().unwrap_or(cell.local_payload);
+            let (mut header, mut body) = split_record(payload).unwrap_or_default();
+            let first_overflow_page = cell.first_overflow_page.filter(|_| whole_payload.is_none());
+            let has_overflow = first_overflow_page.is_some();
             let serial_types = std::iter::from_fn(|| take_varint(&mut header));
             let mut column_count = 0;
             for (index, serial_type) in serial_types.take(MAX_COLUMN_COUNT).enumerate() {
@@ -149,7 +172,7 @@ pub(crate) fn encode_chunk<'a>(
             if leaf.is_table() {
                 push_delta(&mut streams[ROWID_STREAM], &mut last_rowid, cell.rowid);
             }
-            if let Some(page_number) = cell.first_overflow_page {
+            if let Some(page_number) = first_overflow_page {
                 push_delta(
                     &mut streams[ROWID_STREAM],
                     &mut last_overflow_page,
@@ -160,7 +183,7 @@ pub(crate) fn encode_chunk<'a>(
         }
         push_varint(
             &mut streams[LEAF_STREAM],
-            cell_count << 1 | u64::from(leaf.is_table()),
+            cell_count << 2 | u64::from(needs_chains) << 1 | u64::from(leaf.is_table()),
         );
     }
     let mut raw = Vec::new();
@@ -265,12 +288,14 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
     let mut sketch = LeafSketch {
         page: vec![0; usable_size],
         cut_strings: Vec::new(),
+        needs_chains: false,
     };
     let (mut record, mut content_offset) = (RecordBuilder::default(), usable_size);
     loop {
         let is_requested = take_delta(leaves, &mut last_leaf)? == i64::from(leaf);
         let field = take_varint(leaves)?;
-        let (cell_count, is_table) = ((field >> 1) as usize, field & 1 == 1);
+        let (cell_count, is_table) = ((field >> 2) as usize, field & 1 == 1);
+        sketch.needs_chains = field & 2 != 0;
         for cell_index in 0..cell_count {
             let field = take_varint(cells)?;
             let (column_count, has_overflow) = ((field >> 1) as usize, field & 1 == 1);
@@ -342,7 +367,15 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::btree::iter_columns;
+    use crate::PageSource;
+
+    struct NoPages;
+
+    impl PageSource for NoPages {
+        fn read_page(&self, _: PageNumber) -> Result<Vec<u8>, String> {
+            Err("the page is absent".into())
+        }
+    }
 
     const USABLE_SIZE: usize = 1000;
 
@@ -351,6 +384,7 @@ mod tests {
         let mut leaf = LeafSketch {
             page: vec![0; USABLE_SIZE],
             cut_strings: Vec::new(),
+            needs_chains: false,
         };
         let (mut record, mut content_offset) = (RecordBuilder::default(), USABLE_SIZE);
         let rows = [
@@ -379,6 +413,10 @@ mod tests {
         let leaves =
             [9, 5].map(|number| (number, BtreePage::parse(number, page, USABLE_SIZE).unwrap()));
         encode_chunk(
+            &TreeReader {
+                source: &NoPages,
+                usable_size: USABLE_SIZE,
+            },
             leaves.into_iter(),
             ColumnMask(0b11),
             &PrefixLengths::default(),

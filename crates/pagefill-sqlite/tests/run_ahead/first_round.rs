@@ -5,7 +5,7 @@ use crate::*;
 impl Fixture {
     /// Prefetches `sql` on a new standby while the store answers none of the first `stalled_count`
     /// reads until all of them are sent. Returns the number of reads in all.
-    pub async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
+    async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
         let requests = vec![StreamRequest::Execute { stmt }];
         let workload = Arc::new(Workload::new(
             requests,
@@ -37,6 +37,16 @@ impl Fixture {
         .await;
         volume.close(false).await;
         self.backend.count_ranges()
+    }
+
+    /// Returns the number of reads of `stmt`, and fails unless they are all sent before any is answered.
+    pub async fn count_single_round_reads(&self, stmt: Stmt) -> usize {
+        let read_count = self.count_prefetch_reads(stmt.clone(), 1).await;
+        assert_eq!(
+            self.count_prefetch_reads(stmt, read_count).await,
+            read_count
+        );
+        read_count
     }
 }
 
@@ -72,31 +82,22 @@ async fn sketches_fetch_rows_together_with_their_index_leaf() {
             value: "USER4321@example.com".into(),
         };
         let team = Value::Float { value: 2345.0 };
-        // Each case has the reads of its first round, and the most of all rounds.
-        for (sql, arguments, expected_counts) in [
+        for (sql, arguments, max_read_count) in [
             (
                 "SELECT bio FROM users WHERE lower(email) = lower(?)",
                 vec![email],
-                [2, 2],
+                2,
             ),
-            ("SELECT bio FROM users WHERE team = ?", vec![team], [6, 6]),
-            ("SELECT bio FROM users WHERE team = 1234", vec![], [6, 6]),
-            (
-                "SELECT bio FROM users WHERE team = 1234 LIMIT 1",
-                vec![],
-                [1, 2],
-            ),
-            (
-                "SELECT count(*) FROM users WHERE team = 1234",
-                vec![],
-                [1, 1],
-            ),
+            ("SELECT bio FROM users WHERE team = ?", vec![team], 6),
+            ("SELECT bio FROM users WHERE team = 1234", vec![], 6),
+            ("SELECT bio FROM users WHERE team = 1234 LIMIT 1", vec![], 2),
+            ("SELECT count(*) FROM users WHERE team = 1234", vec![], 1),
         ] {
             let read_count = fixture
-                .count_prefetch_reads(Stmt::new(sql, arguments), expected_counts[0])
+                .count_single_round_reads(Stmt::new(sql, arguments))
                 .await;
             assert!(
-                read_count <= expected_counts[1],
+                read_count <= max_read_count,
                 "{encoding}: {sql}: {read_count} reads"
             );
         }

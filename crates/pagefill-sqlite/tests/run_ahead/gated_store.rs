@@ -55,7 +55,11 @@ impl GatedStore {
         let mut gate = self.gate.subscribe();
         let wait = gate.wait_for(|gate| gate.ranges.len() >= count);
         let result = tokio::time::timeout(Duration::from_secs(8), wait).await;
-        assert!(result.is_ok(), "fewer than {count} ranges were read: {:?}", self.gate.borrow().ranges);
+        assert!(
+            result.is_ok(),
+            "fewer than {count} ranges were read: {:?}",
+            self.gate.borrow().ranges
+        );
     }
 }
 

@@ -3,10 +3,10 @@
 use crate::*;
 
 /// A forum with random keys, a many-to-many table, timestamps as text, and an undeclared foreign key.
-/// `KEY(x)` stands for the key of row `x`.
+/// Some posts have keys in their overflow pages.
 const FORUM_SCHEMA: &str = "
     CREATE TABLE accounts (id KEY_TYPE PRIMARY KEY, email TEXT UNIQUE COLLATE NOCASE, revision INTEGER, about TEXT) OPTIONS;
-    CREATE TABLE posts (id KEY_TYPE PRIMARY KEY, author REFERENCES accounts, parentId, state TEXT, posted TEXT, body TEXT);
+    CREATE TABLE posts (id KEY_TYPE PRIMARY KEY, author REFERENCES accounts, body TEXT, parentId, state TEXT, posted TEXT);
     CREATE INDEX posts_by_author ON posts (author, posted DESC);
     CREATE TABLE follows (followee REFERENCES accounts, since INTEGER, follower, PRIMARY KEY (follower, followee)) WITHOUT ROWID;
     CREATE TABLE totals (account PRIMARY KEY, post_count INTEGER, padding TEXT);
@@ -14,8 +14,8 @@ const FORUM_SCHEMA: &str = "
     WITH RECURSIVE series (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
     INSERT INTO keys SELECT n, KEY_FUNCTION(printf('%08x%08x%016x', n * 2654435761 % 4294967291, n * 1540483477 % 4294967291, n)) FROM series;
     INSERT INTO accounts SELECT key, printf('Member.%x@Example.org', n * 7919 % 20011), n % 3, printf('%0300d', n) FROM keys LIMIT 4000;
-    INSERT INTO posts SELECT own.key, author.key, parent.key, iif(own.n % 3, 'published', 'draft'),
-            strftime('%FT%T.000Z', 1600000000 + own.n * 977, 'unixepoch'), printf('%0900d', own.n)
+    INSERT INTO posts SELECT own.key, author.key, printf('%0*d', iif(own.n % 5, 300, 4200), own.n), parent.key,
+            iif(own.n % 3, 'published', 'draft'), strftime('%FT%T.000Z', 1600000000 + own.n * 977, 'unixepoch')
         FROM keys own JOIN keys author ON author.n = own.n % 4000 LEFT JOIN keys parent ON parent.n = own.n - 3001;
     INSERT INTO follows SELECT followee.key, own.n, follower.key
         FROM keys own JOIN keys follower ON follower.n = own.n % 4000 JOIN keys followee ON followee.n = own.n * 7919 % 3989
@@ -75,25 +75,15 @@ async fn check_single_rounds(pragmas: &str, key_type: &str, options: &str) {
             &format!("'member.{:x}@example.org'", n * 7919 % 20011),
         )
         .replace("REVISION", &(n % 3).to_string());
-        let database = fixture.open_standby(false).await;
-        fixture.backend.stall_next_ranges(0);
-        database.prefetch(&create_workload(&[&sql])).await;
-        let read_count = fixture.backend.count_ranges();
-        database.volume.close(false).await;
-        println!("{pragmas}: {read_count} reads: {sql}");
-        assert!((1..=60).contains(&read_count));
-        let stmt = Stmt::new(&sql, Vec::new());
-        assert_eq!(
-            fixture.count_prefetch_reads(stmt, read_count).await,
-            read_count
-        );
+        let read_count = (fixture.count_single_round_reads(Stmt::new(&sql, Vec::new()))).await;
+        assert!((1..=60).contains(&read_count), "{read_count} reads: {sql}");
         fixture.execute(&[&sql], false).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn text_keys_take_one_round() {
-    check_single_rounds("PRAGMA page_size = 4096", "TEXT", "").await;
+    check_single_rounds("PRAGMA page_size = 2048", "TEXT", "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -102,9 +92,9 @@ async fn blob_keys_without_rowids_take_one_round() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn utf16_keys_in_overflowing_rows_take_one_round() {
+async fn utf16_keys_take_one_round() {
     check_single_rounds(
-        "PRAGMA encoding = 'UTF-16be'; PRAGMA page_size = 1024",
+        "PRAGMA encoding = 'UTF-16be'; PRAGMA page_size = 4096",
         "TEXT",
         "",
     )

@@ -2,19 +2,24 @@
 //! `docs/format.md` says how to add one. An existing fixture is never changed or regenerated.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use pagefill_format::{
-    Durability, IdempotencyRecord, LogRecord, RequestId, Seal, Successor, Txid, compute_checksum,
+    Durability, IdempotencyRecord, LogRecord, RequestId, Seal, Successor, Txid,
+    btree::{BtreePage, Column, iter_columns},
+    compute_checksum,
 };
 use pagefill_storage::{
-    CompactionGoal, RestoreTarget, StorageError, TenantBucket, collect_closed_tenant,
-    create_empty_tenant, list_registered_tenants, raise_retention, undelete_tenant,
+    CompactionGoal, RestoreTarget, SectionDownload, StorageError, TenantBucket,
+    collect_closed_tenant, create_empty_tenant, list_registered_tenants, raise_retention,
+    undelete_tenant,
 };
 use pagefill_store::Store;
+use tokio::sync::Semaphore;
 
 use crate::support::*;
 
@@ -224,6 +229,65 @@ async fn write_fixture() {
         .unwrap();
     }
     check_fixture(&directory).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sketches_are_read_and_lookup_hints_are_ignored() {
+    for (name, expected_tree_count) in [("v3", 0), ("v4", 2)] {
+        let store = load_bucket(&get_fixtures_directory().join(name).join("bucket")).await;
+        let snapshot = open_log(&store, "app")
+            .await
+            .unwrap()
+            .lock_head()
+            .stack
+            .layers[0]
+            .clone();
+        let directory = tempfile::tempdir().unwrap();
+        let download = SectionDownload {
+            directory: directory.path(),
+            peer: None,
+            read_limit: &Semaphore::new(1 << 20),
+            priority: PRIORITY,
+        };
+        snapshot.download_index(download).await.unwrap();
+        snapshot.download_sketch_directory(download).await.unwrap();
+        let roots = BTreeSet::from_iter(snapshot.iter_sketched_trees().map(|tree| tree.root));
+        assert_eq!(roots.len(), expected_tree_count, "{name}");
+        snapshot.keep_sketches(&roots, download).await.unwrap();
+        let (_, pages) = restore_pages(&store, "app", RestoreTarget::Txid(Txid::FIRST))
+            .await
+            .unwrap();
+        let mut sketch_count = 0;
+        for (page_number, page) in (1..).zip(&pages.0) {
+            let list_keys = |page| {
+                let cells = BtreePage::parse(page_number, page, PAGE_SIZE)
+                    .unwrap()
+                    .iter_cells();
+                let list_integers = |record| iter_columns(record).map(Column::to_integer).collect();
+                Vec::<(_, Vec<_>)>::from_iter(
+                    cells.map(|cell| (cell.rowid, list_integers(cell.local_payload))),
+                )
+            };
+            if let Some(sketch) = snapshot.read_sketch(page_number, PAGE_SIZE) {
+                assert_eq!(
+                    list_keys(&sketch.page),
+                    list_keys(page),
+                    "page {page_number}"
+                );
+                sketch_count += 1;
+            }
+        }
+        assert_eq!(
+            sketch_count > pages.0.len() / 2,
+            expected_tree_count > 0,
+            "{name}"
+        );
+        snapshot
+            .keep_sketches(&BTreeSet::new(), download)
+            .await
+            .unwrap();
+        assert_eq!(snapshot.measure_local_sketches(), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
