@@ -74,7 +74,7 @@ pub async fn import_aged_template(
         let (position, txid) = (state.position, state.txid + 1);
         let id = LayerId::generate(LayerKind::Commit, position.epoch, txid);
         let page_count = (bytes.len() / page_size.get()) as u32;
-        let layer = encode_resident_layer(id, txid, page_count, page_size, pages.into_iter());
+        let layer = encode_resident_layer(id, txid, page_count, page_size, pages);
         let record = LogRecord::Commit(Commit {
             timestamp_ms: state.timestamp_ms + 1,
             layer: Some(layer),
