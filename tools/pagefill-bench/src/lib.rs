@@ -8,6 +8,7 @@ pub mod campaign;
 pub mod capacity;
 pub mod catalog;
 pub mod cores;
+pub mod counters;
 pub mod dataset;
 pub mod environment;
 pub mod operations;

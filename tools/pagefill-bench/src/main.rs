@@ -50,6 +50,8 @@ enum Command {
     Overload(overload::Arguments),
     /// Times the fill and the eager restore of one tenant
     Fill(fill::Arguments),
+    /// Measures how a tenant's misses fall as its fill advances
+    FillOrder(rack_loss::fill_order::Arguments),
     /// Times commits, interactive transactions and reads beside writes, and counts store requests
     Commit(commit::Arguments),
     /// Counts the store requests of tenants that each write once a second, and prices them for a fleet
@@ -88,6 +90,9 @@ async fn run_command(
         }
         Command::Overload(arguments) => return overload::run(options, &arguments).await,
         Command::Fill(arguments) => return fill::run(options, &arguments).await,
+        Command::FillOrder(arguments) => {
+            return rack_loss::fill_order::measure_fill_order(options, &arguments).await;
+        }
         Command::Commit(arguments) => return commit::run(options, &arguments).await,
         Command::Bill(arguments) => return bill::run(options, &arguments).await,
         Command::Memory(arguments) => return footprint::measure_memory(options, &arguments).await,

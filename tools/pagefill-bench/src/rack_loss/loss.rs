@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::traffic::ActiveTenant;
 use super::{Class, FirstAnswer, LoadClient, StoreCost};
+use crate::counters::Counters;
 use crate::report::{Report, StoreUsage};
 use crate::tenant::get_unix_microseconds;
 use crate::traffic::{Outcome, sleep_until_precisely};
@@ -90,9 +91,10 @@ impl LoadClient {
             "the preparation of loss {} ended after its fault",
             loss.number
         );
-        let (answers, store_report, fill_report) = tokio::join!(
+        let (answers, store_report, priority_report, fill_report) = tokio::join!(
             self.send_first_requests(loss, &lost_tenants, inject_fault),
             self.sample_store(loss),
+            self.sample_priorities(loss),
             self.observe_fills(loss, &lost_tenants),
         );
         let traced_requests = self.store_control.fetch_trace(trace).await?;
@@ -111,7 +113,7 @@ impl LoadClient {
             report.first_answers.push(answer);
         }
         let failover_report = self.count_false_failovers(loss, start_unix_ms).await;
-        for result in [store_report, fill_report, failover_report] {
+        for result in [store_report, priority_report, fill_report, failover_report] {
             match result {
                 Ok(part) => report.merge(part),
                 Err(error) => {
@@ -255,6 +257,35 @@ impl LoadClient {
                 queues.fold(0.0, f64::max),
             );
             report.add_count("throttled store requests", usage.throttled_count as usize);
+            previous = current;
+        }
+        Ok(report)
+    }
+
+    /// On the first client, divides the survivors' store reads by priority. The first period
+    /// starts before the fault, so that no server formats its metrics during the first answers.
+    async fn sample_priorities(&self, loss: &Loss) -> Result<Report> {
+        let mut report = Report::default();
+        if self.role.index != 0 {
+            return Ok(report);
+        }
+        let (survivors, start) = (self.exclude_racks(&loss.down_racks), loss.interval.start);
+        sleep_until(start - SECOND / 2).await;
+        let mut previous = Counters::fetch_counters(&survivors).await?;
+        for (period, second) in [("until second 1", 1), ("in second 1", 2)] {
+            sleep_until((start + second * SECOND).min(loss.interval.end)).await;
+            let current = Counters::fetch_counters(&survivors).await?;
+            for priority in ["urgent", "commit", "prefetch", "maintenance", "fill"] {
+                let mut add_increase = |quantity, metric, unit: f64| {
+                    let label = format!("priority=\"{priority}\"");
+                    let increase = current.compute_increase(&previous, metric, &label);
+                    let name = format!("store {quantity} {period}, {priority}");
+                    report.add_value(&name, increase / unit);
+                };
+                add_increase("MB", "pagefill_store_read_bytes_total", 1e6);
+                add_increase("requests", "pagefill_store_requests_total", 1.0);
+                add_increase("hedges", "pagefill_store_duplicates_total", 1.0);
+            }
             previous = current;
         }
         Ok(report)

@@ -5,6 +5,7 @@
 
 mod client;
 mod connection;
+pub mod fill_order;
 mod first_answer;
 mod loss;
 mod one_machine;
