@@ -44,6 +44,9 @@ pub struct StoreArgs {
     /// Delay of a new connection's first request in milliseconds, as for TCP and TLS handshakes
     #[arg(long, env = "PAGEFILL_HANDSHAKE_MS", default_value_t = 0)]
     pub handshake_ms: u32,
+    /// Answer 409 to a conditional PUT that arrives while another one of its key is in progress
+    #[arg(long, env = "PAGEFILL_WRITE_CONFLICTS")]
+    pub write_conflicts: bool,
     /// Cap on each direction of a client's link; a client is a source IP and access key id (0: unlimited)
     #[arg(long, env = "PAGEFILL_CLIENT_MB_PER_S", default_value_t = 0.0)]
     pub client_mb_per_s: f64,
@@ -105,6 +108,7 @@ impl Config {
             bucket_writes_per_s: 0,
             idle_timeout_ms: 0,
             handshake_ms: 0,
+            write_conflicts: false,
             client_mb_per_s: 0.0,
             total_mb_per_s: 0.0,
             link_shares: vec![NonZeroU32::MIN],

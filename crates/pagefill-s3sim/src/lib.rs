@@ -13,6 +13,7 @@
 //! ```
 
 mod config;
+mod conflicts;
 mod control;
 mod faults;
 mod link;

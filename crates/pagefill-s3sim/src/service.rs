@@ -24,7 +24,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Config, FaultKind, Stats, control,
+    Config, FaultKind, Stats,
+    conflicts::ConditionalWrites,
+    control,
     faults::{FaultTable, FaultTarget, damage_payload, format_shifted_date},
     link::{SharedLinks, Transfer, wait_until},
     reply::{Chunk, Payload, Reply, S3Error},
@@ -48,6 +50,7 @@ pub struct Service {
     pub api: Api,
     pub faults: FaultTable,
     pub trace: Trace,
+    conditional_writes: ConditionalWrites,
     read_limits: RateLimits,
     write_limits: RateLimits,
     download_links: SharedLinks,
@@ -103,6 +106,7 @@ impl Service {
             api: Api::new(Shards::new(&config, storage)?),
             faults: FaultTable::default(),
             trace: Trace::default(),
+            conditional_writes: ConditionalWrites::default(),
             read_limits: RateLimits::new(&config, false),
             write_limits: RateLimits::new(&config, true),
             download_links: SharedLinks::new(link_mb_per_s, &config.link_shares),
@@ -334,6 +338,16 @@ impl Service {
             }
         }
 
+        let may_conflict = self.config.write_conflicts
+            && method == "PUT"
+            && request.is_conditional()
+            && rejection.is_none();
+        let claim = may_conflict.then(|| self.conditional_writes.claim_path(&request.path));
+        if let Some(None) = claim {
+            let message = "another conditional write of the key is in progress";
+            rejection = Some(S3Error::new(409, "ConditionalRequestConflict", message));
+        }
+
         let operation = request.operation;
         let commit_allowance = if operation.is_write() {
             COMMIT_ALLOWANCE.min(latency / 2)
@@ -347,6 +361,7 @@ impl Service {
         let (effect_time, first_byte_time) = (start + effect_delay, start + latency);
         let service = self.clone();
         let execution = async move {
+            let _claim = claim;
             let check = match is_check_separate {
                 true => service.api.check_and_remove_conditions(&mut request).await,
                 false => Ok(()),

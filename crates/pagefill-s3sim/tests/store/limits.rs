@@ -117,3 +117,27 @@ async fn lowered_egress_applies_to_later_responses() {
     let link = &store.get_stats().total_links[0];
     assert!(link.busy_seconds + link.queue_seconds > 0.19, "{link:?}");
 }
+
+#[tokio::test]
+async fn overlapping_conditional_write_gets_a_conflict() {
+    let (store, client) = start_store(Config {
+        write_conflicts: true,
+        ..Config::zero_latency()
+    })
+    .await;
+    // The first write stays in progress for an hour.
+    let delay = FaultKind::ApplyLate {
+        delay_ms: 3_600_000,
+    };
+    store.set_faults(vec![Fault::new(delay).with_count(1)]);
+    let create = async |key: &str| {
+        let (path, mode) = (Path::from(key), PutMode::Create.into());
+        client.put_opts(&path, "x".into(), mode).await
+    };
+    create("key").await.unwrap_err();
+    let error = create("key").await.unwrap_err();
+    assert_contains(error.to_string(), "ConditionalRequestConflict");
+    create("other").await.unwrap();
+    let error = create("other").await.unwrap_err();
+    assert_contains(error.to_string(), "PreconditionFailed");
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pagefill_s3sim::{Fault, FaultKind};
+use pagefill_s3sim::{Config, Fault, FaultKind};
 use pagefill_store::{CreateOutcome, Priority::*, Store, StoreError, StoreOptions, Tuning};
 
 use crate::{KEY, start_store};
@@ -217,4 +217,25 @@ async fn error_omits_the_password_of_the_endpoint() {
     let error = store.get(KEY, Commit).await.unwrap_err().to_string();
     assert!(error.contains("http://"), "{error}");
     assert!(!error.contains("hunter2"), "{error}");
+}
+
+#[tokio::test]
+async fn overlapping_conditional_writes_have_one_winner() {
+    let config = Config {
+        write_conflicts: true,
+        ..Config::zero_latency().with_first_byte_ms(5, 40)
+    };
+    let (_stand_in, store) = crate::start_configured_store(config).await;
+    let race_writers = async |index| {
+        let key = format!("{KEY}{index}");
+        let create = |contents: &'static str| store.create(&key, contents.into(), Urgent);
+        let outcomes = join_all(["one", "two"].map(create)).await;
+        let stored = store.get(&key, Commit).await.unwrap().unwrap().bytes;
+        let expected = ["one", "two"].map(|contents| match contents == stored {
+            true => Ok(CreateOutcome::Created),
+            false => Ok(CreateOutcome::Exists(stored.clone())),
+        });
+        assert_eq!(outcomes, expected);
+    };
+    join_all((0..50).map(race_writers)).await;
 }
