@@ -48,6 +48,10 @@ pub(crate) fn is_calibrating(unix_time_ms: u64) -> bool {
     unix_time_ms % CALIBRATION_PERIOD_MS < DRAINED_PHASE_MS.end
 }
 
+pub(crate) fn is_drained(unix_time_ms: u64) -> bool {
+    DRAINED_PHASE_MS.contains(&(unix_time_ms % CALIBRATION_PERIOD_MS))
+}
+
 impl Baseline {
     pub fn new() -> Self {
         Self {
@@ -72,14 +76,13 @@ impl Baseline {
         (compute_log_latency(latency) - self.latency).clamp(-INFLATION_LIMIT, INFLATION_LIMIT)
     }
 
-    /// Classifies a read that is sent now. `is_link_idle` concerns this server's own reads.
-    pub fn plan_sampling(&mut self, unix_time_ms: u64, is_link_idle: bool) -> Sampling {
+    /// Classifies a read that is sent now.
+    pub fn plan_sampling(&mut self, is_link_idle: bool) -> Sampling {
         let is_spaced = Instant::now() >= self.next_spaced_at;
         if is_spaced {
             self.next_spaced_at = Instant::now() + RECENT_SPACING;
         }
-        let is_drained = DRAINED_PHASE_MS.contains(&(unix_time_ms % CALIBRATION_PERIOD_MS));
-        let is_idle = is_link_idle || is_drained || !self.is_established();
+        let is_idle = is_link_idle || !self.is_established();
         Sampling { is_idle, is_spaced }
     }
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::{
     StoreClock,
-    baseline::{Baseline, Sampling, is_calibrating},
+    baseline::{Baseline, Sampling, is_calibrating, is_drained},
     window::{self, Window},
 };
 
@@ -93,6 +93,8 @@ pub(crate) struct CongestionControl {
     request_cost: f64,
     throttled_at: Instant,
     throttle_share: ThrottleShare,
+    /// Until then, this server's misses may maintain a queue.
+    misses_busy_until: Instant,
 }
 
 impl CongestionControl {
@@ -107,6 +109,7 @@ impl CongestionControl {
             mean_inflation: 0.0,
             request_cost: 0.0,
             throttled_at: Instant::now(),
+            misses_busy_until: Instant::now(),
             throttle_share: ThrottleShare {
                 read_count: 0.0,
                 throttled_count: 0.0,
@@ -194,9 +197,25 @@ impl CongestionControl {
     }
 
     /// Classifies a read that is sent now, with `bytes_in_flight` in all lanes.
-    pub fn plan_sampling(&mut self, bytes_in_flight: u64) -> Sampling {
-        let is_link_idle = self.is_background_idle() && bytes_in_flight < NEGLIGIBLE_BYTES;
-        (self.baseline).plan_sampling(self.clock.get_unix_time_ms(), is_link_idle)
+    /// `is_failover_burst` tells that other servers' misses may maintain a queue, even in a calibration.
+    pub fn plan_sampling(&mut self, bytes_in_flight: u64, is_failover_burst: bool) -> Sampling {
+        let is_link_idle = self.is_background_idle()
+            && bytes_in_flight < NEGLIGIBLE_BYTES
+            && Instant::now() >= self.misses_busy_until;
+        let unix_time_ms = self.clock.get_unix_time_ms();
+        let is_idle = (is_link_idle || is_drained(unix_time_ms)) && !is_failover_burst;
+        self.baseline.plan_sampling(is_idle)
+    }
+
+    /// Returns the bytes that a miss of `size` bytes occupies in its tenant's window.
+    pub fn charge_limited_miss(&mut self, size: u64) -> u64 {
+        self.misses_busy_until = Instant::now() + IDLE_TIMEOUT;
+        size << u32::from(is_calibrating(self.clock.get_unix_time_ms()))
+    }
+
+    /// Returns `None` until the baseline is established.
+    pub fn compute_inflation(&self, latency: Duration) -> Option<f64> {
+        (self.baseline.is_established()).then(|| self.baseline.compute_inflation(latency))
     }
 
     /// Reports the first-byte latency of any read.

@@ -61,6 +61,10 @@ pub(crate) struct Flow {
 }
 
 impl Flow {
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
     /// Returns whether the flow may use the part of a window that blocked requests occupy.
     fn may_bypass_blocked_requests(&self) -> bool {
         self.request_count == 0 || (self.is_responsive && !self.is_restricted)
@@ -139,9 +143,14 @@ impl FairQueue {
         flow.stalled_since.into_iter().chain(throttled_since).min()
     }
 
-    /// Returns whether the flow's request limit is reduced.
+    pub fn has_flow_window(&self, flow_id: u64) -> bool {
+        (self.flows.get(&flow_id)).is_some_and(|flow| flow.window.is_some())
+    }
+
+    /// Returns whether the flow's request limit is reduced, or a window holds it back.
     pub fn is_flow_slow(&self, flow_id: u64) -> bool {
         (self.flows.get(&flow_id)).is_some_and(|flow| flow.latency > FULL_LIMIT_LATENCY)
+            || self.has_flow_window(flow_id)
     }
 
     /// Returns whether the flow's replies leave open that its requests wait in a queue on the link.

@@ -20,8 +20,10 @@ const MAXIMUM_FAILOVER_TENANT_BYTES: u64 = 16 << 10;
 /// A long tail hardly ever delays two attempts by this much.
 pub(crate) const OVERLOAD_LATENCY: Duration = Duration::from_millis(250);
 const SUSPENSION: Duration = Duration::from_secs(2);
-/// A store that has throttled a request would throttle a failover's burst, so that is not hedged for this long.
-const FAILOVER_SUSPENSION: Duration = Duration::from_secs(600);
+/// A store that keeps throttling would throttle a failover's burst, so that is not hedged for up to this long.
+const MAXIMUM_FAILOVER_SUSPENSION: Duration = Duration::from_secs(600);
+/// Each throttled reply within `SUSPENSION` of the previous one multiplies that time by this.
+const FAILOVER_SUSPENSION_FACTOR: u32 = 4;
 const LATE_TOKEN_CAPACITY: f64 = 32.0;
 const LATE_TOKENS_PER_S: f64 = 4.0;
 /// The budget grows while more than one late hedge in this many wins.
@@ -47,6 +49,8 @@ pub(crate) struct HedgePolicy {
     late_tokens: TokenBucket,
     suspended_until: Instant,
     failover_suspended_until: Instant,
+    /// The time of the latest throttled reply, and the suspension that it caused.
+    last_throttle: Option<(Instant, Duration)>,
 }
 
 fn compute_token_count(size: u64) -> f64 {
@@ -64,12 +68,14 @@ impl HedgePolicy {
             late_tokens: TokenBucket::new(LATE_TOKEN_CAPACITY, LATE_TOKENS_PER_S),
             suspended_until: Instant::now(),
             failover_suspended_until: Instant::now(),
+            last_throttle: None,
         }
     }
 
     /// Returns whether to send an urgent request twice at once. `load` includes the request.
     pub fn allows_immediate_hedge(&self, load: &Load) -> bool {
         !self.is_suspended()
+            && !load.is_link_contended
             && load.path_latency.is_zero()
             && load.request_count <= MAXIMUM_SERVER_REQUEST_COUNT
             && load.bytes <= MAXIMUM_SERVER_BYTES
@@ -88,7 +94,15 @@ impl HedgePolicy {
 
     pub fn record_throttle(&mut self) {
         self.record_overload();
-        self.failover_suspended_until = Instant::now() + FAILOVER_SUSPENSION;
+        let suspension = match self.last_throttle {
+            Some((throttled_at, suspension)) if throttled_at.elapsed() < SUSPENSION => {
+                (suspension * FAILOVER_SUSPENSION_FACTOR).min(MAXIMUM_FAILOVER_SUSPENSION)
+            }
+            _ => SUSPENSION,
+        };
+        let now = Instant::now();
+        self.last_throttle = Some((now, suspension));
+        self.failover_suspended_until = self.failover_suspended_until.max(now + suspension);
     }
 
     /// Returns the time without progress after which a foreground request is late.

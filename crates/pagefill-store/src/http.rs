@@ -18,7 +18,7 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
-use crate::StoreClock;
+use crate::{StoreClock, dns::CachingResolver};
 
 /// This many idle connections stay open. See `journal/store-overload.md`.
 pub(crate) const WARM_CONNECTION_COUNT: usize = 32;
@@ -50,10 +50,11 @@ impl HttpConnector for InspectingConnector {
         if let Some(client) = self.client.get() {
             return Ok(client.clone());
         }
+        let options = (options.clone()).with_dns_resolver(Arc::new(CachingResolver::default()));
         let warm_options = (options.clone())
             .with_pool_idle_timeout(WARM_IDLE_TIMEOUT)
             .with_pool_max_idle_per_host(WARM_CONNECTION_COUNT);
-        let burst_options = options.clone().with_pool_idle_timeout(BURST_IDLE_TIMEOUT);
+        let burst_options = options.with_pool_idle_timeout(BURST_IDLE_TIMEOUT);
         let service = InspectingService {
             warm_pool: ReqwestConnector::default().connect(&warm_options)?,
             warm_permits: Semaphore::new(WARM_CONNECTION_COUNT),

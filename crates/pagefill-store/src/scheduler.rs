@@ -16,6 +16,7 @@ use crate::{
     baseline::Sampling,
     congestion::CongestionControl,
     fair_queue::{FairQueue, Ticket},
+    miss_control::MissControl,
     request::Operation,
     slow_paths::SlowPaths,
     token_bucket::TokenBucket,
@@ -30,6 +31,10 @@ const MAXIMUM_BYPASSED_BYTES: u64 = 128 << 20;
 const MAINTENANCE_WEIGHT: u64 = 4;
 /// Covers the serial round trips of a cold request.
 const YIELD_DURATION: Duration = Duration::from_millis(400);
+/// For this long after a peer's failure, latency says nothing about idle links.
+const FAILOVER_BURST_DURATION: Duration = Duration::from_secs(5);
+/// For this long after a peer's failure, a busy tenant's misses are not hedged at once.
+const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 /// Repeated yields may take this many seconds at once, and then this share of the time.
 const YIELD_BUDGET: (f64, f64) = (2.0, 0.5);
 /// A timer's lateness up to this does not lower the fill's rate below its cap.
@@ -82,6 +87,8 @@ pub(crate) struct Load {
     pub bytes: u64,
     pub tenant_bytes: u64,
     pub is_failover: bool,
+    /// Whether the link has a queue, or a copy of this read would probably help to build one.
+    pub is_link_contended: bool,
     /// The latency of the tenant's latest reply if that came from behind a queue, or else zero.
     pub path_latency: Duration,
 }
@@ -89,6 +96,7 @@ pub(crate) struct Load {
 struct State {
     queues: [FairQueue; Lane::REQUEST_LIMITS.len()],
     congestion: CongestionControl,
+    misses: MissControl,
     slow_paths: SlowPaths,
     tuning: Tuning,
     /// The end of the pause after a request that exceeded the background window.
@@ -97,7 +105,8 @@ struct State {
     next_fill_at: Instant,
     yield_until: Instant,
     yield_seconds: TokenBucket,
-    failover_until: Instant,
+    /// When this server last learned of a peer's failure.
+    failed_at: Option<Instant>,
     /// The `Maintenance` reads that were admitted since the last `Fill` read.
     maintenance_streak: u64,
 }
@@ -105,6 +114,10 @@ struct State {
 impl State {
     fn get_queue(&self, lane: Lane) -> &FairQueue {
         &self.queues[lane as usize]
+    }
+
+    fn has_failure_within(&self, duration: Duration) -> bool {
+        (self.failed_at).is_some_and(|failed_at| failed_at.elapsed() < duration)
     }
 
     fn count_background_bytes(&self) -> u64 {
@@ -209,13 +222,14 @@ impl Scheduler {
         Self(Arc::new(Mutex::new(State {
             queues: Lane::REQUEST_LIMITS.map(create_queue),
             congestion: CongestionControl::new(clock),
+            misses: MissControl::new(),
             slow_paths: SlowPaths::new(),
             tuning,
             next_background_at: now,
             next_fill_at: now,
             yield_until: now,
             yield_seconds: TokenBucket::new(YIELD_BUDGET.0, YIELD_BUDGET.1),
-            failover_until: now,
+            failed_at: None,
             maintenance_streak: 0,
         })))
     }
@@ -263,7 +277,7 @@ impl Scheduler {
             state.yield_until = end;
         }
         if is_failover {
-            state.failover_until = end;
+            state.failed_at = Some(now);
         }
     }
 
@@ -271,12 +285,17 @@ impl Scheduler {
     pub fn plan_sampling(&self) -> Sampling {
         let mut state = self.0.lock();
         let bytes_in_flight = state.queues.iter().map(|queue| queue.bytes_in_flight).sum();
-        state.congestion.plan_sampling(bytes_in_flight)
+        let is_failover_burst = state.has_failure_within(FAILOVER_BURST_DURATION);
+        (state.congestion).plan_sampling(bytes_in_flight, is_failover_burst)
     }
 
     /// Reports the first-byte latency of any attempt to read.
     pub fn record_latency(&self, latency: Duration, sampling: Sampling) {
-        self.0.lock().congestion.record_latency(latency, sampling);
+        let mut state = self.0.lock();
+        if let Some(inflation) = state.congestion.compute_inflation(latency) {
+            state.misses.record_latency(latency, inflation);
+        }
+        state.congestion.record_latency(latency, sampling);
     }
 }
 
@@ -310,6 +329,7 @@ impl Waiter {
     }
 
     fn create_permit(&self, state: &mut State, size: u64, is_divisible: bool) -> Permit {
+        let flow_id = self.ticket.flow_id;
         let (size, cost) = match self.lane {
             _ if state.tuning.scheduler_disabled => (size, size),
             Lane::Maintenance | Lane::Fill => {
@@ -325,14 +345,25 @@ impl Waiter {
                 };
                 (size, size)
             }
+            Lane::Read if state.get_queue(self.lane).has_flow_window(flow_id) => {
+                (size, state.congestion.charge_limited_miss(size))
+            }
             _ => (size, size),
         };
+        let is_link_contended = self.lane == Lane::Read && {
+            let is_busy = state.misses.record_miss(flow_id, size);
+            state.misses.has_queue()
+                || state.get_queue(self.lane).has_flow_window(flow_id)
+                || (is_busy && state.has_failure_within(RECOVERY_DURATION))
+        };
+        let is_failover = state.has_failure_within(YIELD_DURATION);
         let queue = &mut state.queues[self.lane as usize];
         let load = Load {
             tenant_bytes: queue.record_send(self.ticket.flow_id, cost),
             request_count: queue.request_count,
             bytes: queue.bytes_in_flight,
-            is_failover: Instant::now() < state.failover_until,
+            is_failover,
+            is_link_contended,
             path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
         };
         state.notify_waiters(self.lane);
@@ -467,10 +498,18 @@ impl Permit {
     /// Reports the first-byte latency of the read to the windows that govern it. During a scan,
     /// the background's windows keep their size.
     pub fn record_first_byte(&self, latency: Duration) {
+        let state = &mut *self.scheduler.0.lock();
+        if self.lane == Lane::Read && !state.tuning.scheduler_disabled {
+            let inflation = state.congestion.compute_inflation(latency);
+            state.queues[self.lane as usize].update_flow(self.flow_id, |flow| match inflation {
+                Some(value) => (state.misses).update_window(self.flow_id, flow, self.size, value),
+                None => flow.window = None,
+            });
+            state.notify_waiters(self.lane);
+        }
         if !self.lane.has_window() {
             return;
         }
-        let state = &mut *self.scheduler.0.lock();
         let (background_bytes, prefetch_bytes) = (
             state.count_background_bytes(),
             state.get_queue(Lane::Prefetch).bytes_in_flight,

@@ -50,6 +50,13 @@ pub(crate) const TENANT: Profile = Profile {
     gain: 0.8,
     ramp_end_margin: 0.05,
 };
+/// For the misses of a busy tenant behind a queue. Its minimum holds a few pages.
+pub(crate) const MISS: Profile = Profile {
+    minimum_bytes: 24e3,
+    convergence_bytes: 0.0,
+    gain: 0.4,
+    ramp_end_margin: 0.0,
+};
 /// Its minimum lets a scan take a shared link from the fills of other servers.
 pub(crate) const PREFETCH: Profile = Profile {
     minimum_bytes: 8e6,

@@ -157,6 +157,20 @@ async fn immediate_hedges_follow_the_load_and_the_failover_state() {
     assert_eq!(count_hedges(5, 20).await, 5 * 4);
     assert_eq!(count_hedges(500, 1).await, 128);
 
+    // Single throttled replies do not show a limit.
+    for _ in 0..5 {
+        network.lock().throttled_prefix = Some("b/");
+        let end_throttling = async {
+            sleep(Duration::from_millis(1)).await;
+            network.lock().throttled_prefix = None;
+        };
+        let (result, ()) = tokio::join!(stores[0].get_range("b/b", 0..1, Commit), end_throttling);
+        result.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    }
+    stores[0].yield_background();
+    assert_eq!(count_hedges(5, 1).await, 5);
+
     network.lock().request_limit = Link::new(100.0);
     count_hedges(50, 1).await;
     network.lock().request_limit = Link::new(f64::INFINITY);
@@ -236,4 +250,36 @@ async fn requests_resume_promptly_after_an_outage() {
         );
         assert!(delay_ms <= maximum_delay_ms);
     }
+}
+
+/// Twelve busy tenants on four servers demand 1.3 times the link, in requests of 20 reads.
+#[tokio::test(start_paused = true)]
+async fn misses_of_busy_tenants_do_not_queue_on_a_shared_link() {
+    const LINK_BYTES_PER_S: f64 = 15e6;
+    let (network, stores) = create_servers(4, Tuning::default());
+    network.lock().links = vec![Link::new(LINK_BYTES_PER_S)];
+    join_all(stores.iter().map(|store| measure_p99(store, "a/a", Urgent))).await;
+    stores.iter().for_each(Store::yield_background);
+    let mut traffic = JoinSet::new();
+    for (tenant, store) in (0..12).zip(stores.iter().cloned().cycle()) {
+        traffic.spawn(async move {
+            let mut reads = JoinSet::new();
+            loop {
+                sleep(Duration::from_millis(fastrand::u64(..100))).await;
+                for _ in 0..20 {
+                    let (store, key) = (store.clone(), format!("a/{tenant}"));
+                    reads.spawn(async move { store.get_range(&key, 0..4096, Commit).await });
+                }
+            }
+        });
+    }
+    sleep(Duration::from_secs(1)).await;
+    let sent_bytes = network.lock().sent_bytes;
+    let other_server =
+        Store::from_object_store(SimulatedBackend::new(&network, 125.0), Tuning::default());
+    let p99 = measure_p99(&other_server, "a/a", Commit).await;
+    let link_use = (network.lock().sent_bytes - sent_bytes) as f64 / 10.0 / LINK_BYTES_PER_S;
+    println!("p99 {p99} ms, link use {link_use:.2}");
+    assert!(p99 < 130, "{p99} ms");
+    assert!(link_use > 0.9, "{link_use}");
 }
