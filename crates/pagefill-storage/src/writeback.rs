@@ -43,7 +43,7 @@ impl Writeback {
         }
     }
 
-    /// Reads must start in ascending order of `min_page_number`.
+    /// Registers a read. Calls must be in ascending order of `min_page_number`; reads may finish in any.
     pub fn start_read(&self, min_page_number: PageNumber) {
         let mut pending_reads = self.pending_reads.lock();
         pending_reads.min_page_numbers.push_back(min_page_number);

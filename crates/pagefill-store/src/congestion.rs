@@ -130,6 +130,10 @@ impl CongestionControl {
         (self.prefetch.get_bytes() / PARTS_PER_PREFETCH_WINDOW).max(MINIMUM_PREFETCH_PART_BYTES)
     }
 
+    pub fn get_background_window_bytes(&self) -> f64 {
+        self.background.get_bytes()
+    }
+
     fn is_background_idle(&self) -> bool {
         (self.background_used_at).is_none_or(|used_at| used_at.elapsed() > IDLE_TIMEOUT)
     }

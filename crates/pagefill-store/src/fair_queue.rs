@@ -1,9 +1,10 @@
 //! The order in which a lane admits its tenants' requests. Every operation takes logarithmic time.
 //!
-//! The tenant with the fewest bytes in flight goes first, and equal ones take turns. So backlogged
+//! Within a rank, the tenant with the fewest bytes in flight goes first, and equal ones take turns. So backlogged
 //! tenants have equal shares, and a tenant whose replies are slow sends less often.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -21,6 +22,7 @@ use crate::{
 const THROTTLED_FLOW_COUNT: f64 = 4.0;
 /// A flow is restricted for this long after a throttled reply.
 const RESTRICTION_DURATION: Duration = Duration::from_secs(10);
+const RANK_LIFETIME: Duration = Duration::from_secs(60);
 /// After this many throttled replies in a row, a flow counts as throttled as soon as it sends again.
 const PERSISTENT_THROTTLE_COUNT: u64 = 3;
 /// After this many throttled replies in a row, a flow counts as stalled since the first of them.
@@ -31,14 +33,16 @@ const FULL_LIMIT_LATENCY: Duration = Duration::from_millis(500);
 const SMALL_FLOW_REQUEST_COUNT: usize = 16;
 
 /// Orders a flow's waiters: whether the request is large, then its arrival number.
-type Rank = (bool, u64);
-/// The bytes in flight, turn and id of flows that have a waiter and may send.
-type ReadySet = BTreeSet<(u64, u64, u64)>;
+type WaiterOrder = (bool, u64);
+/// The rank, bytes in flight, turn and id of flows that have a waiter and may send.
+type ReadySet = BTreeSet<(Reverse<i8>, u64, u64, u64)>;
 
 /// The requests of one tenant in one lane.
 #[derive(Default)]
 pub(crate) struct Flow {
-    waiters: BTreeMap<Rank, Arc<Notify>>,
+    waiters: BTreeMap<WaiterOrder, Arc<Notify>>,
+    /// A flow sends only while none of a higher rank may.
+    rank: i8,
     /// When the flow became active or last sent a request, as a sequence number.
     turn: u64,
     pub request_count: usize,
@@ -94,7 +98,7 @@ impl Flow {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Ticket {
     pub flow_id: u64,
-    rank: Rank,
+    order: WaiterOrder,
 }
 
 pub(crate) struct FairQueue {
@@ -105,6 +109,8 @@ pub(crate) struct FairQueue {
     restrictions: ExpiringMap<()>,
     /// A tenant that reads in serial steps keeps its window between them.
     idle_windows: ExpiringMap<Window>,
+    /// Ranks that were set before their flows exist.
+    ranks: ExpiringMap<i8>,
     sequence_number: u64,
     request_limit: usize,
     throttled_flow_count: usize,
@@ -122,6 +128,7 @@ impl FairQueue {
             ready_flows: Default::default(),
             restrictions: ExpiringMap::new(RESTRICTION_DURATION),
             idle_windows: ExpiringMap::new(IDLE_TIMEOUT),
+            ranks: ExpiringMap::new(RANK_LIFETIME),
             sequence_number: 0,
             request_limit,
             throttled_flow_count: 0,
@@ -162,12 +169,13 @@ impl FairQueue {
     pub fn update_flow<T>(&mut self, flow_id: u64, update: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(flow_id).or_insert_with(|| Flow {
             turn: self.sequence_number,
+            rank: self.ranks.get(flow_id).copied().unwrap_or_default(),
             window: self.idle_windows.remove(flow_id),
             is_restricted: self.restrictions.get(flow_id).is_some(),
             ..Flow::default()
         });
         let ready_flows = flow.select_ready_set(&mut self.ready_flows);
-        ready_flows.remove(&(flow.bytes_in_flight, flow.turn, flow_id));
+        ready_flows.remove(&(Reverse(flow.rank), flow.bytes_in_flight, flow.turn, flow_id));
         self.throttled_flow_count -= usize::from(flow.reduces_lane_limit());
         self.restricted_request_count -= usize::from(flow.is_restricted) * flow.request_count;
         let output = update(flow);
@@ -179,7 +187,7 @@ impl FairQueue {
             && !flow.window.as_ref().is_some_and(is_window_full);
         if !flow.waiters.is_empty() && may_send {
             let ready_flows = flow.select_ready_set(&mut self.ready_flows);
-            ready_flows.insert((flow.bytes_in_flight, flow.turn, flow_id));
+            ready_flows.insert((Reverse(flow.rank), flow.bytes_in_flight, flow.turn, flow_id));
         } else if flow.waiters.is_empty() && flow.request_count == 0 && !flow.is_paused {
             if let Some(window) = flow.window.take() {
                 self.idle_windows.insert(flow_id, window);
@@ -189,15 +197,20 @@ impl FairQueue {
         output
     }
 
+    pub fn set_flow_rank(&mut self, flow_id: u64, rank: i8) {
+        self.ranks.insert(flow_id, rank);
+        self.update_flow(flow_id, |flow| flow.rank = rank);
+    }
+
     pub fn insert_waiter(&mut self, flow_id: u64, is_large: bool, notify: Arc<Notify>) -> Ticket {
         self.sequence_number += 1;
-        let rank = (is_large, self.sequence_number);
-        self.update_flow(flow_id, |flow| flow.waiters.insert(rank, notify));
-        Ticket { flow_id, rank }
+        let order = (is_large, self.sequence_number);
+        self.update_flow(flow_id, |flow| flow.waiters.insert(order, notify));
+        Ticket { flow_id, order }
     }
 
     pub fn remove_waiter(&mut self, ticket: Ticket) {
-        self.update_flow(ticket.flow_id, |flow| flow.waiters.remove(&ticket.rank));
+        self.update_flow(ticket.flow_id, |flow| flow.waiters.remove(&ticket.order));
     }
 
     /// Returns whether a restricted flow may send another request.
@@ -216,10 +229,10 @@ impl FairQueue {
             sets.iter().filter_map(ReadySet::first).min()
         });
         let restricted = restricted.filter(|_| self.has_restricted_capacity());
-        let &(_, _, flow_id) = unrestricted.into_iter().chain(restricted).min()?;
-        let (&rank, notify) = self.flows[&flow_id].waiters.first_key_value()?;
+        let &(.., flow_id) = unrestricted.into_iter().chain(restricted).min()?;
+        let (&order, notify) = self.flows[&flow_id].waiters.first_key_value()?;
         let is_free = self.request_count < self.request_limit;
-        is_free.then_some((Ticket { flow_id, rank }, notify))
+        is_free.then_some((Ticket { flow_id, order }, notify))
     }
 
     /// Returns the flow's bytes in flight, this request included.

@@ -265,6 +265,20 @@ impl Scheduler {
         self.0.lock().get_queue(lane).bytes_in_flight
     }
 
+    pub fn set_fill_rank(&self, flow_id: u64, rank: i8) {
+        let mut state = self.0.lock();
+        state.queues[Lane::Fill as usize].set_flow_rank(flow_id, rank);
+        state.notify_waiters(Lane::Fill);
+    }
+
+    pub fn get_background_window_bytes(&self) -> u64 {
+        let state = self.0.lock();
+        match state.tuning.scheduler_disabled {
+            true => u32::MAX.into(),
+            false => state.congestion.get_background_window_bytes() as u64,
+        }
+    }
+
     pub fn set_server_count(&self, server_count: usize) {
         self.0.lock().congestion.set_server_count(server_count);
     }

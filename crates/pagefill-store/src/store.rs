@@ -13,7 +13,7 @@ use crate::{
     client::Client,
     clock::CONFIRMING_REPLY_COUNT,
     error::Failure,
-    request::{Operation, Request},
+    request::{Operation, Request, compute_flow_id},
     scheduler::{Permit, SMALL_REQUEST_BYTES},
 };
 
@@ -163,6 +163,17 @@ impl Store {
     /// Sets how many servers share the store. Each of more servers starts its background reads more slowly.
     pub fn set_server_count(&self, server_count: usize) {
         self.client.scheduler.set_server_count(server_count);
+    }
+
+    /// Ranks the next `Fill` reads of the tenant of `key`. A tenant gets the part of the background
+    /// window that those of higher ranks cannot use, and equal ranks share equally.
+    pub fn set_fill_rank(&self, key: &str, rank: i8) {
+        (self.client.scheduler).set_fill_rank(compute_flow_id(key), rank);
+    }
+
+    /// Returns the bytes that `Maintenance` and `Fill` reads may now have in flight.
+    pub fn get_background_window_bytes(&self) -> u64 {
+        self.client.scheduler.get_background_window_bytes()
     }
 
     /// Holds background requests back for a moment, so that the link has no queue when the large

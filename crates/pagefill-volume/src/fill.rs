@@ -2,19 +2,33 @@
 //!
 //! It follows the current manifest and pins nothing, so compaction and collection never wait for it.
 
+mod order;
+
 use std::{
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::FuturesUnordered};
 use pagefill_storage::{Layer, LayerStack, SectionDownload, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
+use tokio::time::Instant;
 
-use crate::{BackgroundLimits, Volume, VolumeError, WorkingSetPeer, fetch::check_unassigned_pages};
+use self::order::{PlannedRead, RegionUsage};
+use crate::{
+    BackgroundLimits, Volume, VolumeError, WorkingSetPeer, fetch::check_unassigned_pages,
+    limits::FILL_READ_COUNT,
+};
 
 const READS_PER_VOLUME: usize = 128;
+const FILL_LOOKAHEAD_BYTES: u64 = 2 << 20;
+/// The fill orders its reads again at intervals that double between these.
+const MIN_ORDER_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ORDER_INTERVAL: Duration = Duration::from_secs(16);
+/// The page reads from before a fill are assumed to have taken this many seconds.
+const PROFILE_AGE_S: f64 = 600.0;
 const SPARSE_GAP_BYTES: u64 = 16 << 10;
 const SPARSE_READ_BYTES: u64 = 1 << 20;
 const PAGES_PER_SCRUB: usize = 4096;
@@ -96,28 +110,65 @@ impl Volume {
         check_unassigned_pages(&unassigned_pages)
     }
 
-    /// Copies every absent page in large reads, which advance through the file. A sync of scattered
-    /// pages is many times slower than one of a finished region. See `journal/restore-speed.md`.
-    async fn copy_all_pages(self: &Arc<Self>, stack: &LayerStack) -> Result<(), VolumeError> {
+    /// Copies every absent page in large reads, the most useful first.
+    async fn copy_all_pages(self: &Arc<Self>, stack: &Arc<LayerStack>) -> Result<(), VolumeError> {
+        let (mut ordered_at, mut page_read_count) = (Instant::now(), self.count_page_reads());
         let (assignments, unassigned_pages) = self.assign_absent_pages(stack, stack.list_pages());
         let volume = self.clone();
         let writeback = &run_blocking(move || volume.create_writeback()).await?;
-        plan_reads(assignments, Priority::Fill, 1)
-            .err_into()
-            .try_for_each_concurrent(READS_PER_VOLUME, |(layer, pages, read)| {
-                writeback.start_read(read.min_page_number);
-                async move {
-                    let read_permit = self.limits.fill_reads.acquire().await;
-                    self.copy_range(layer, pages, read.range, Priority::Fill)
-                        .await?;
-                    drop(read_permit);
-                    let _writeback = self.limits.writebacks.acquire().await;
-                    writeback.finish_read(read.min_page_number).await;
-                    Ok::<_, VolumeError>(())
-                }
-            })
-            .await?;
-        check_unassigned_pages(&unassigned_pages)
+        let mut waiting_reads: Vec<_> =
+            (plan_reads(assignments, Priority::Fill, 1).try_collect()).await?;
+        // A sync of scattered pages is many times slower than one of a finished region.
+        for (_, _, read) in &waiting_reads {
+            writeback.start_read(read.min_page_number);
+        }
+        let copy_read = async |(layer, pages, read): PlannedRead| {
+            let (read_permit, size) = (
+                self.limits.fill_reads.acquire().await,
+                read.range.end - read.range.start,
+            );
+            (self.copy_range(layer, pages, read.range, Priority::Fill)).await?;
+            drop(read_permit);
+            let _writeback = self.limits.writebacks.acquire().await;
+            writeback.finish_read(read.min_page_number).await;
+            Ok::<_, VolumeError>(size)
+        };
+        let (running_fills, store) = (self.limits.running_fills.clone(), &self.log.bucket.store);
+        let (mut running_reads, mut running_bytes) = (FuturesUnordered::new(), 0);
+        let (mut usage, mut interval) = (RegionUsage::default(), Duration::ZERO);
+        let mut read_rate = 0.0;
+        loop {
+            if ordered_at.elapsed() >= interval && waiting_reads.len() > 1 {
+                let (count, seconds) =
+                    (self.count_page_reads(), ordered_at.elapsed().as_secs_f64());
+                read_rate = match interval.is_zero() {
+                    true => count as f64 / PROFILE_AGE_S,
+                    false => count.saturating_sub(page_read_count) as f64 / seconds,
+                };
+                let (volume, base) = (self.clone(), stack.clone());
+                usage = run_blocking(move || volume.measure_region_usage(&base)).await;
+                usage.sort_reads(stack, &mut waiting_reads);
+                (ordered_at, page_read_count) = (Instant::now(), count);
+                interval = (2 * interval).clamp(MIN_ORDER_INTERVAL, MAX_ORDER_INTERVAL);
+            }
+            // A read that has started cannot be overtaken, so few start before the link takes them.
+            let max_bytes = 2 * store.get_background_window_bytes() + FILL_LOOKAHEAD_BYTES;
+            let fill_count = Arc::strong_count(&running_fills) - 1;
+            let max_count = (FILL_READ_COUNT / fill_count).clamp(1, READS_PER_VOLUME);
+            while running_bytes < max_bytes
+                && running_reads.len() < max_count
+                && let Some(planned) = waiting_reads.pop()
+            {
+                let (layer, _, read) = &planned;
+                layer.set_fill_rank(usage.rank_read(stack, &planned, read_rate));
+                running_bytes += read.range.end - read.range.start;
+                running_reads.push(copy_read(planned));
+            }
+            match running_reads.try_next().await? {
+                Some(size) => running_bytes -= size,
+                None => return check_unassigned_pages(&unassigned_pages),
+            }
+        }
     }
 
     pub(crate) fn plan_download<'a>(
@@ -189,7 +240,7 @@ impl Volume {
             // A new snapshot makes the plan useless. Smaller merges only cost their part of one pass.
             let is_replaced = async {
                 while self.get_base_stack().layers[0].get_id() == stack.layers[0].get_id() {
-                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                    tokio::time::sleep(Duration::from_secs(1)).await;
                 }
             };
             let result =
@@ -197,7 +248,7 @@ impl Volume {
             match result {
                 Err(error) => self.recover_from_collection(&stack, error).await?,
                 Ok(()) if self.count_missing_pages() >= missing_page_count => {
-                    tokio::time::sleep(std::time::Duration::from_millis(100)).await
+                    tokio::time::sleep(Duration::from_millis(100)).await
                 }
                 Ok(()) => {}
             }

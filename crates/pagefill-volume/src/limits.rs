@@ -17,7 +17,7 @@ use crate::{
     memory::PageMemory,
 };
 
-const FILL_READ_COUNT: usize = 192;
+pub(crate) const FILL_READ_COUNT: usize = 192;
 const MAINTENANCE_READ_BYTES: usize = 8 << 20;
 const WRITEBACK_COUNT: usize = 4;
 /// Threads for background writes, and as many for syncs. Queries need the rest of the blocking pool.
@@ -48,6 +48,8 @@ pub struct BackgroundLimits {
     pub(crate) files: Arc<FileCache>,
     volumes: Mutex<Vec<Weak<Volume>>>,
     pub(crate) fill_reads: Semaphore,
+    /// Each running fill holds a clone, by which the fills divide `fill_reads`.
+    pub(crate) running_fills: Arc<()>,
     /// Counts bytes. Separate, or a standby's maintenance would queue behind every fill.
     pub(crate) maintenance_reads: Semaphore,
     pub(crate) installs: Semaphore,
@@ -85,6 +87,7 @@ impl BackgroundLimits {
             files: FileCache::new(budget.open_volume_count).into(),
             volumes: Mutex::default(),
             fill_reads: Semaphore::new(FILL_READ_COUNT),
+            running_fills: Arc::default(),
             maintenance_reads: Semaphore::new(MAINTENANCE_READ_BYTES),
             installs: Semaphore::new(core_count.div_ceil(2).min(8)),
             writebacks: Semaphore::new(WRITEBACK_COUNT),

@@ -36,6 +36,12 @@ impl Volume {
         self.hot_set.lock().new_read_count > 0
     }
 
+    /// Returns the number of page reads that were counted. It falls when a profile is adopted.
+    pub(crate) fn count_page_reads(&self) -> u64 {
+        let hot_set = self.hot_set.lock();
+        hot_set.profile.read_count + hot_set.new_read_count
+    }
+
     /// Returns whether the counts or the budget have changed much since the last `update_page_profile`.
     pub fn is_page_profile_stale(&self) -> bool {
         let hot_set = self.hot_set.lock();

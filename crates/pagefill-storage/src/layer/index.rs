@@ -178,6 +178,12 @@ impl Layer {
         Ok(reads.into_iter().map(|read| read.range).collect())
     }
 
+    /// Calls `Store::set_fill_rank` for the tenant that stores the segments.
+    pub fn set_fill_rank(&self, rank: i8) {
+        let key = self.bucket.format_segment_key(self.get_id(), 0);
+        self.bucket.store.set_fill_rank(&key, rank);
+    }
+
     /// Like `plan_bulk_reads`, with a lower bound on the page numbers of each read.
     pub(crate) async fn locate_bulk_reads(
         &self,

@@ -326,3 +326,20 @@ async fn maintenance_does_not_starve_the_fill_under_heavy_throttling() {
     let rate = measure_rate_beside_misses(&reader, &stores[0]).await;
     assert!(rate > 0.0, "{rate} MB/s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn fill_of_a_higher_rank_goes_first_and_leaves_what_it_cannot_use() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    network.lock().links = Vec::from([125e6, 20e6].map(Link::new));
+    let readers = [("0/low", -9), ("0/high", -7), ("1/slow", -5)].map(|(key, rank)| {
+        stores[0].set_fill_rank(key, rank);
+        Reader::start(&stores[0], key, Fill, 32)
+    });
+    sleep(Duration::from_secs(5)).await;
+    let rates = join_all(readers.iter().map(|reader| reader.measure_mb_per_s(10))).await;
+    assert!(
+        rates[1] > 90.0 && rates[1] > 3.0 * rates[0],
+        "{rates:?} MB/s"
+    );
+    assert!(rates[2] > 12.0, "{rates:?} MB/s");
+}

@@ -184,3 +184,38 @@ async fn standby_fetches_no_hot_page_that_a_commit_will_bring() {
     report_hot_pages().await;
     assert_eq!(standby.volume.count_present_pages(), present_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn fill_copies_the_tree_that_is_read_first() {
+    const ROW_COUNT: u32 = 3000;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let connection = rusqlite::Connection::open(file.path()).unwrap();
+    for name in ["first", "second", "third", "fourth"] {
+        let sql = format!(
+            "CREATE TABLE {name} AS WITH RECURSIVE ids (id) AS
+                 (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {ROW_COUNT})
+             SELECT randomblob(3000) FROM ids"
+        );
+        connection.execute_batch(&sql).unwrap();
+    }
+    let pages = Pages::read(file.path(), 4096);
+    let mut owner = Owner::import(&create_slow_store(LATENCY), "app", pages, DAY).await;
+    let server = Server::start_owner(&mut owner, &Disk::new()).await;
+    // Each row has a page, so these are in the third table.
+    let used_pages = (2 * ROW_COUNT + 100..3 * ROW_COUNT).step_by(50);
+    server.volume.record_page_reads(&Vec::from_iter(used_pages));
+
+    let mut fill = Box::pin(server.volume.fill());
+    while server.volume.count_present_pages() < u64::from(ROW_COUNT) {
+        assert!(timeout(LATENCY / 10, &mut fill).await.is_err());
+    }
+    let presence_map = server.volume.get_status().presence_map;
+    let percentages = Vec::from_iter(
+        presence_map
+            .chunks(32)
+            .map(|quarter| quarter.iter().map(|value| u32::from(*value)).sum::<u32>() / 32),
+    );
+    assert!(percentages[2] > 75, "{percentages:?}");
+    fill.await.unwrap();
+    server.check_filled_file(&owner).await;
+}
