@@ -20,6 +20,14 @@ pub enum ErrorKind {
     OutcomeUnknown,
     Internal,
     TokenRejected,
+    /// The idempotency key belongs to another request.
+    KeyReused,
+    /// This copy did not run, and the key cannot tell whether another has.
+    KeyRefused,
+    /// The key was settled before any copy committed.
+    NotApplied,
+    /// This copy did not run, because a server on its way is of a release without keys.
+    KeysUnavailable,
 }
 
 /// Why a request failed, where a caller acts on more than the `ErrorKind`. The order of the variants
@@ -30,6 +38,8 @@ pub(crate) enum ErrorCause {
     ResponseLost,
     /// The request's lease ended before its first commit.
     LeaseExpired,
+    /// The receiver is of an earlier release, and could not decode the request.
+    UnknownRequest,
 }
 
 /// The failure of a whole request, as opposed to that of one statement in it.
@@ -64,6 +74,10 @@ impl From<ErrorCause> for RequestError {
             ErrorCause::LeaseExpired => (
                 ErrorKind::Unavailable,
                 "the request was not applied: its client or the server that forwarded it had stopped waiting",
+            ),
+            ErrorCause::UnknownRequest => (
+                ErrorKind::KeysUnavailable,
+                "the request was not run: a server of the tenant has not been upgraded to a release with idempotency keys",
             ),
         };
         Self {

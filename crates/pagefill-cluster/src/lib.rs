@@ -46,6 +46,7 @@ pub use message::{
     Operation,
     baton::{Baton, TransactionState},
     grant::Grant,
+    idempotency::{ClientAttempt, IdempotencyKey},
     status::{
         Failover, NodeState, NodeStatus, Restoration, TenantListEntry, TenantState, TenantStatus,
     },
@@ -53,6 +54,7 @@ pub use message::{
 };
 pub use node::Node;
 pub use options::{Mechanism, NodeOptions, resolve_address};
+pub use pagefill_protocol::keys::CopyKind;
 pub use placement::Liveness;
 pub use routing::client_routes::ClientRoutes;
 pub use transport::{

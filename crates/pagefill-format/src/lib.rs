@@ -11,6 +11,7 @@ pub mod envelope;
 mod error;
 pub mod frame;
 mod key_columns;
+mod keys;
 mod layer;
 mod layout;
 mod log;
@@ -32,6 +33,10 @@ pub use counter::{Epoch, Slot, Txid};
 pub use division::{Divisions, Part};
 pub use encoder::LayerEncoder;
 pub use error::FormatError;
+pub use keys::{
+    ArchivedKey, KeyArchive, KeyHistory, KeyId, KeyLookup, KeyOrigin, KeyOutcome, KeyQueue,
+    MAX_KEY_TIME_LEAD_MS, OPAQUE_KEY_RETENTION_MS, RequestKey,
+};
 pub use layer::{
     LayerDescriptor, LayerId, LayerImage, LayerKind, LayerSummary, SEGMENT_BYTES, Subtree,
 };

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope, version1};
 
-const MAX_IDEMPOTENCY_RECORD_COUNT: usize = 2048;
+pub(crate) const MAX_IDEMPOTENCY_RECORD_COUNT: usize = 2048;
 pub const MAX_HISTORY_LENGTH: usize = 1024;
 
 /// The address of a log record.
@@ -112,7 +112,7 @@ impl Ownership {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId([u8; 12]);
+pub struct RequestId(pub(crate) [u8; 12]);
 
 impl RequestId {
     /// Identifies no request.
@@ -127,10 +127,10 @@ impl RequestId {
 }
 
 /// Proof that a request's writes are in the commit that carries it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdempotencyRecord {
     pub request_id: RequestId,
-    /// `None` when the response was too large to record.
+    /// `None` when the response was too large to record. With a key, it has a header; see `KeyOutcome`.
     pub response: Option<Bytes>,
 }
 

@@ -6,6 +6,7 @@
 
 mod event;
 mod fence;
+pub mod keys;
 mod machine;
 mod member;
 mod message;

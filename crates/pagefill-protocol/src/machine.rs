@@ -182,6 +182,16 @@ impl<P: Clone> Machine<P> {
             .chain(&self.pending_entries)
     }
 
+    /// Returns the entries of this owner that are durable, and not known to be in the bucket.
+    pub fn iter_durable_entries(&self) -> impl Iterator<Item = &Entry<P>> {
+        let first_index = self.member.get_first_index();
+        let end_index = match &self.role {
+            Role::Owner(owner) => owner.durable_count.max(first_index),
+            _ => first_index,
+        };
+        self.member.iter_entries(first_index..end_index)
+    }
+
     pub fn step(&mut self, event: Event<P>, now: Now) -> Vec<Action<P>> {
         let mut step = Step {
             id: self.id,

@@ -61,7 +61,8 @@ pub(crate) struct Owner {
     lease_end: Duration,
     /// The peers are asked for a grant until they have been asked in this round of reads.
     renewal_round: u64,
-    durable_count: u64,
+    /// In a replicated epoch, the entries before this index are durable.
+    pub durable_count: u64,
     /// The entries before `sent_count` are in the records before `next_slot`.
     pub sent_count: u64,
     pub next_slot: Slot,

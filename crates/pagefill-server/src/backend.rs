@@ -2,8 +2,8 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use pagefill_cluster::{Grant, Node, ParsedPipeline, RequestError};
-use pagefill_format::TenantName;
+use pagefill_cluster::{Baton, Grant, Node, ParsedPipeline, RequestError};
+use pagefill_format::{KeyOrigin, TenantName};
 
 /// Executes SQL for any tenant, whichever server owns it.
 #[async_trait]
@@ -15,6 +15,14 @@ pub trait Backend: Send + Sync {
         pipeline: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError>;
+
+    /// Returns what a client may state as the origin of an idempotency key that it creates now.
+    fn get_key_origin(&self, _tenant: &TenantName) -> Option<KeyOrigin> {
+        None
+    }
+
+    /// Notes that the client of the stream of `baton` is alive.
+    async fn send_heartbeat(&self, _tenant: &TenantName, _baton: Baton) {}
 }
 
 #[async_trait]
@@ -26,5 +34,13 @@ impl Backend for Node {
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
         self.execute_parsed(tenant, pipeline, grant).await
+    }
+
+    fn get_key_origin(&self, tenant: &TenantName) -> Option<KeyOrigin> {
+        Some(Node::get_key_origin(self, tenant))
+    }
+
+    async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {
+        Node::send_heartbeat(self, tenant, baton).await
     }
 }

@@ -22,7 +22,12 @@ struct Endpoint {
     success_histogram: OnceLock<Histogram>,
 }
 
-static ENDPOINTS: [Endpoint; 2] = [
+static ENDPOINTS: [Endpoint; 3] = [
+    Endpoint {
+        route: "/t/{tenant}/v3/keyed/pipeline",
+        path: "/v3/keyed/pipeline",
+        success_histogram: OnceLock::new(),
+    },
     Endpoint {
         route: "/t/{tenant}/v3/pipeline",
         path: "/v3/pipeline",

@@ -13,6 +13,9 @@ use crate::{ErrorKind, RequestError};
 pub struct ApiError {
     #[serde(skip)]
     pub status: StatusCode,
+    /// Set for an error of the cluster.
+    #[serde(skip)]
+    pub kind: Option<ErrorKind>,
     pub code: &'static str,
     pub message: String,
 }
@@ -21,6 +24,7 @@ impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
         Self {
             status,
+            kind: None,
             code,
             message: message.to_string(),
         }
@@ -41,11 +45,19 @@ impl From<RequestError> for ApiError {
             ErrorKind::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED"),
             ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "UNAVAILABLE"),
             // Not 502 to 504, which proxies retry: the write may have been applied.
-            ErrorKind::OutcomeUnknown => (StatusCode::INTERNAL_SERVER_ERROR, "OUTCOME_UNKNOWN"),
+            ErrorKind::OutcomeUnknown | ErrorKind::KeyRefused => {
+                (StatusCode::INTERNAL_SERVER_ERROR, "OUTCOME_UNKNOWN")
+            }
             ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL"),
             ErrorKind::TokenRejected => (StatusCode::UNAUTHORIZED, "AUTH_JWT_INVALID"),
+            ErrorKind::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "IDEMPOTENCY_KEY_REUSED"),
+            ErrorKind::NotApplied => (StatusCode::CONFLICT, "NOT_APPLIED"),
+            ErrorKind::KeysUnavailable => (StatusCode::SERVICE_UNAVAILABLE, "KEYS_UNAVAILABLE"),
         };
-        Self::new(status, code, error.message)
+        Self {
+            kind: Some(error.kind),
+            ..Self::new(status, code, error.message)
+        }
     }
 }
 

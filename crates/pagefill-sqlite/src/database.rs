@@ -65,6 +65,8 @@ pub trait WriteAdmission: Send + Sync {
 pub struct WriteAccess {
     pub(crate) generation: u64,
     lock: Arc<tokio::sync::Mutex<()>>,
+    /// Each call that waits for `lock` holds a receiver.
+    waiters: tokio::sync::watch::Sender<()>,
     /// The file of the latest request that has held `lock`.
     holder: Arc<Mutex<Weak<Mutex<LiveFile>>>>,
     /// How many waits for `lock` have succeeded.
@@ -77,6 +79,7 @@ impl WriteAccess {
         Self {
             generation: volume.get_generation(),
             lock: Arc::default(),
+            waiters: Default::default(),
             holder: Arc::default(),
             grant_count: Arc::default(),
             admission: None,
@@ -119,6 +122,7 @@ impl WriteAccess {
     }
 
     async fn wait_for_lock(&self, outlasts_waiters: bool) -> Result<WriteGuard, FileError> {
+        let _waiter = self.waiters.subscribe();
         let mut lock = std::pin::pin!(self.lock.clone().lock_owned());
         loop {
             self.release_overdue_holder();
@@ -131,6 +135,10 @@ impl WriteAccess {
                 return Err(FileError::LockTimeout(LOCK_TIMEOUT));
             }
         }
+    }
+
+    pub fn has_waiter(&self) -> bool {
+        self.waiters.receiver_count() > 0
     }
 
     /// Takes the lock from a statement that is stuck in a function call past its timeout, or in `TMPDIR`, and

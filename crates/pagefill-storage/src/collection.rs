@@ -27,7 +27,7 @@ const PIN_CONCURRENCY: usize = 16;
 #[must_use]
 pub struct Garbage {
     bucket: TenantBucket,
-    segment_keys: Vec<String>,
+    object_keys: Vec<String>,
     log_ranges: Vec<Range<Position>>,
     floor_epoch: Epoch,
     epoch_ends: VecDeque<EpochEnd>,
@@ -91,25 +91,27 @@ impl Inventory {
 
     /// `manifest` was committed after the inventory was taken. `is_final` returns whether a layer
     /// that the manifest does not reach can never be published.
-    pub fn find_garbage(
+    pub async fn find_garbage(
         self,
         bucket: &TenantBucket,
         manifest: Manifest,
         is_final: impl Fn(LayerId) -> bool,
-    ) -> Garbage {
+    ) -> Result<Garbage, StorageError> {
+        let key_archives = bucket.list_released_key_archives(&manifest).await?;
         let reachability = Reachability::new(&manifest);
-        Garbage {
+        Ok(Garbage {
             bucket: bucket.clone(),
-            segment_keys: (self.segments.into_iter())
+            object_keys: (self.segments.into_iter())
                 .filter(|(_, id)| is_final(*id) && !reachability.keeps_layer(*id))
                 .map(|(key, _)| key)
+                .chain(key_archives)
                 .collect(),
             log_ranges: reachability.list_released_ranges(),
             floor_epoch: manifest.state.position.epoch,
             epoch_ends: manifest.state.history,
             // The margin covers the difference between the clock rates of two servers.
             grace_end: Instant::now() + COLLECTION_GRACE.mul_f64(1.1),
-        }
+        })
     }
 }
 
@@ -185,7 +187,7 @@ impl Garbage {
     /// Waits out the grace period, deletes the objects, and returns their number.
     pub async fn delete(self) -> Result<usize, StorageError> {
         let (segment_count, record_count) =
-            tokio::join!(biased; self.delete_keys(&self.segment_keys), self.delete_records());
+            tokio::join!(biased; self.delete_keys(&self.object_keys), self.delete_records());
         Ok(segment_count? + record_count?)
     }
 }
@@ -205,7 +207,7 @@ pub(crate) async fn release_objects(
     };
     let manifest = bucket.update_manifest(release_references).await?;
     let garbage = inventory.find_garbage(bucket, manifest.clone(), |id| is_final(&manifest, id));
-    Ok((garbage, manifest))
+    Ok((garbage.await?, manifest))
 }
 
 /// Expires the restore points and pins of a tenant that has no owner to do so, and returns the
@@ -292,6 +294,6 @@ impl Compactor {
         };
         let manifest = self.publish(None, release_references).await?;
         let is_final = |id: LayerId| id.epoch <= epoch && !unpublished.contains(&id);
-        Ok(inventory.find_garbage(bucket, manifest, is_final))
+        inventory.find_garbage(bucket, manifest, is_final).await
     }
 }

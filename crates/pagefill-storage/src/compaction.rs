@@ -493,6 +493,9 @@ impl CompactionJob {
 
     pub async fn run(self) -> Result<(), StorageError> {
         let (compactor, bucket) = (&self.compactor, &self.compactor.log.bucket);
+        if let Some(floor) = &self.floor {
+            compactor.log.archive_keys(floor.position).await?;
+        }
         let mut outputs = Vec::new();
         for (output_id, input) in &self.merges {
             match find_reusable_layer(input) {

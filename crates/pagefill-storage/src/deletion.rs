@@ -30,6 +30,7 @@ pub(crate) async fn unregister_tenant(
     tombstone: &Manifest,
 ) -> Result<(), StorageError> {
     let mut keys = bucket.list_ended_entry_keys(tombstone).await?;
+    keys.extend(bucket.list_released_key_archives(tombstone).await?);
     keys.extend(["boot", CHECKPOINT_NAME].map(|name| bucket.format_key(name)));
     Ok(bucket.store.delete(&keys, Priority::Commit).await?)
 }

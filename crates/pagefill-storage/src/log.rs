@@ -10,6 +10,7 @@
 //! - No lock is held across a request, so probes, seals and appends may run concurrently.
 
 mod head;
+mod key_archives;
 mod lost_records;
 mod notice;
 mod recent_requests;
@@ -110,7 +111,12 @@ impl Log {
         )
         .await?;
         let position = watch::Sender::new(manifest.state.position);
-        let head = LogHead::new(manifest, manifest_read_at, stack);
+        let head = LogHead::new(
+            manifest,
+            manifest_read_at,
+            stack,
+            bucket.store.get_unix_time_ms(),
+        );
         Ok(Self {
             bucket: bucket.clone(),
             head: head.into(),
@@ -228,6 +234,9 @@ impl Log {
         }
         let end = (head.state.position, head.state.txid);
         head.recent_requests.add_record(&record, start, end);
+        let now_ms = self.bucket.store.get_unix_time_ms();
+        head.keys.add_record(&record, position, now_ms);
+        head.remove_expired_idempotency_records(now_ms);
         self.announce(&head);
         Ok(true)
     }
@@ -297,6 +306,7 @@ impl Log {
         } else {
             if manifest.state.position > head.state.position {
                 head.state = manifest.state.clone();
+                (head.keys).skip_records(&manifest.state, self.bucket.store.get_unix_time_ms());
             }
             stack
                 .layers

@@ -3,7 +3,7 @@
 //!
 //! A database is the list of its writes. A [`World`] takes one [`Step`] at a time, and checks the
 //! promises after each. `search` tries every order of steps within [`Bounds`], and `walk` draws
-//! long random ones and then checks liveness.
+//! long random ones and then checks liveness. [`requests`] checks the machines for a client's request.
 
 mod bounds;
 mod bucket;
@@ -11,6 +11,7 @@ mod disk;
 mod liveness;
 mod planted;
 mod properties;
+pub mod requests;
 mod search;
 mod server;
 mod step;

@@ -149,6 +149,8 @@ impl OwnerOperations {
                     if owner.stepped_down.is_cancelled() {
                         return Ok(None);
                     }
+                    // The restore's manifest skips the tail.
+                    replica.log.archive_keys(replica.log.get_position()).await?;
                     match restore.stage(&replica.log).await {
                         Ok(successor) => return Ok(Some((Seal::new(successor), quiescence))),
                         Err(StorageError::Superseded(_)) => return Ok(None),

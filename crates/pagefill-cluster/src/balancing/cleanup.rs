@@ -91,7 +91,7 @@ impl Balancer {
         loop {
             sleep(interval).await;
             for replica in self.replicas.list_replicas() {
-                replica.log.lock_head().remove_expired_idempotency_records();
+                replica.remove_expired_requests();
                 if replica.request_count.load(Relaxed) > 0 {
                     *replica.active_at.lock() = Instant::now();
                 }

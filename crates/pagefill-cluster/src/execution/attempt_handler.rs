@@ -1,9 +1,12 @@
 //! Handles the attempts of a request that may write, or that continues a stream.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    ops::ControlFlow,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
-use pagefill_format::{TenantName, Txid};
+use pagefill_format::{KeyOutcome, TenantName, Txid};
 use pagefill_storage::IdempotencyLookup;
 use tokio::time::{Instant, timeout};
 
@@ -12,9 +15,10 @@ use crate::{
     execution::{
         Executor,
         idempotency::AttemptGuard,
+        keys::{KeyLock, KeyVerdict, RequestName},
         pipeline::{GateError, check_expiry, wait_for_dependency},
     },
-    message::{Attempt, Pipeline, Reply, baton::Baton},
+    message::{Attempt, Pipeline, Reply, baton::Baton, idempotency::IdempotencyKey},
     peers::request_lease::RequestLease,
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
@@ -24,12 +28,14 @@ use crate::{
 
 impl Executor {
     /// Returns the response of an earlier attempt, or `None` if there was none that had an effect.
+    /// With a key, it only waits for the earlier attempts, and the key decides.
     async fn replay_response(
         &self,
         replica: &Replica,
         owner: &Owner,
         attempt: &Attempt,
         guard: &AttemptGuard,
+        has_key: bool,
     ) -> Result<Option<Bytes>, GateError> {
         let Some(retry) = &attempt.retry else {
             return Ok(None);
@@ -44,6 +50,9 @@ impl Executor {
             wait.await.map_err(|_| {
                 report_unknown("an earlier attempt of the request is still running")
             })?;
+        }
+        if has_key {
+            return Ok(None);
         }
         if let Some(body) = owner
             .get_sessions()
@@ -70,11 +79,54 @@ impl Executor {
         }
     }
 
+    /// Returns the response of an earlier attempt or copy, or else the lock of the key with which to run.
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "those of the attempt, and its owner"
+    )]
+    async fn decide_attempt(
+        &self,
+        replica: &Arc<Replica>,
+        owner: &Arc<Owner>,
+        pipeline: &Pipeline,
+        guard: &AttemptGuard,
+        attempt: &Attempt,
+        key: Option<IdempotencyKey>,
+        lease: &Arc<RequestLease>,
+    ) -> Result<ControlFlow<Bytes, Option<Arc<KeyLock>>>, GateError> {
+        if let Some(body) = self
+            .replay_response(replica, owner, attempt, guard, key.is_some())
+            .await?
+        {
+            return Ok(ControlFlow::Break(body));
+        }
+        let Some(key) = key else {
+            return Ok(ControlFlow::Continue(None));
+        };
+        let verdict = self.decide_copy(replica, owner, pipeline, key, attempt.request_id, lease);
+        match Box::pin(verdict).await {
+            Ok(KeyVerdict::Run(lock)) => Ok(ControlFlow::Continue(Some(lock))),
+            Ok(KeyVerdict::Answer(outcome)) => (KeyVerdict::to_response(outcome)
+                .map(ControlFlow::Break))
+            .map_err(GateError::Failed),
+            // The router's earlier attempt of this copy may have been applied.
+            Err(GateError::Failed(error))
+                if attempt.retry.is_some() && error.kind != ErrorKind::KeyReused =>
+            {
+                Err(GateError::Failed(
+                    ErrorKind::OutcomeUnknown.with_message(error),
+                ))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     pub async fn handle_execute(
         self: &Arc<Self>,
         tenant: &TenantName,
         pipeline: Pipeline,
         attempt: Attempt,
+        key: Option<IdempotencyKey>,
         lease: &Arc<RequestLease>,
     ) -> Result<Reply, RequestError> {
         let arrived_at = Instant::now();
@@ -86,20 +138,17 @@ impl Executor {
             return Ok(redirect());
         };
         let execute = async {
-            match self
-                .replay_response(&replica, &owner, &attempt, &guard)
-                .await
-            {
-                Ok(None) => {}
-                Ok(Some(body)) => {
-                    return Ok(Some(Reply::Response {
-                        body,
-                        route: replica.get_route(),
-                    }));
+            let decision =
+                self.decide_attempt(&replica, &owner, &pipeline, &guard, &attempt, key, lease);
+            let key_lock = match decision.await {
+                Ok(ControlFlow::Continue(key_lock)) => key_lock,
+                Ok(ControlFlow::Break(body)) => {
+                    let route = replica.get_route();
+                    return Ok(Some(Reply::Response { body, route }));
                 }
                 Err(GateError::SteppedDown) => return Ok(None),
                 Err(GateError::Failed(error)) => return Err(error),
-            }
+            };
             // An open stream may hold the write lock for which all admitted requests are waiting.
             // Streams have a limit of their own, and one request each.
             let _permits = if pipeline.baton.get_stream_id().is_some() {
@@ -111,9 +160,24 @@ impl Executor {
                         .admit_request(&replica, pipeline.requests.get_byte_count())?,
                 )
             };
-            let (request_id, lease) = (attempt.request_id, Some(lease));
-            self.execute_as_owner(&replica, &owner, &pipeline, request_id, lease, arrived_at)
-                .await
+            let name = RequestName {
+                id: attempt.request_id,
+                key_lock,
+            };
+            let reply = self
+                .execute_as_owner(&replica, &owner, &pipeline, &name, Some(lease), arrived_at)
+                .await?;
+            if let (Some(lock), Some(Reply::Response { body, .. })) = (&name.key_lock, &reply) {
+                match lock
+                    .keep_outcome(&replica, &KeyOutcome::Response(body.clone()))
+                    .await
+                {
+                    Ok(()) => {}
+                    Err(GateError::SteppedDown) => return Ok(None),
+                    Err(GateError::Failed(error)) => return Err(error),
+                }
+            }
+            Ok(reply)
         };
         // A former owner commits nothing more, and without the store the request's pages never arrive.
         let abandon = async {
@@ -134,7 +198,7 @@ impl Executor {
             owner
                 .clone()
                 .spawn(async move { drop((owner.wait_until_durable(txid).await, guard)) });
-        } else if attempt.retry.is_some() {
+        } else if attempt.retry.is_some() || (key.is_some() && result.is_err()) {
             // Until this owner's seal has won, another successor's may, with an earlier attempt in it.
             let seal = timeout(
                 DURABILITY_TIMEOUT,

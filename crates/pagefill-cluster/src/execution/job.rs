@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use pagefill_format::{ExecutionCost, IdempotencyRecord, RequestId, Txid};
+use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Access, Intent};
@@ -15,7 +15,9 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::{Executor, metering::read_thread_cpu_time, write_admission::WriteChecks},
+    execution::{
+        Executor, keys::RequestName, metering::read_thread_cpu_time, write_admission::WriteChecks,
+    },
     message::{
         baton::{Baton, TransactionState},
         grant::Grant,
@@ -24,7 +26,6 @@ use crate::{
     replication::{owner::Owner, replica::Replica},
 };
 
-pub(super) const MAX_RECORDED_RESPONSE_BYTES: usize = 16 << 10;
 /// After this many writers the write lock is released, for those that wait for it elsewhere.
 const MAX_WRITER_BATCH_LENGTH: usize = 64;
 /// A batch of this age starts no further writer, so that slow writes do not add up to a waiter's timeout.
@@ -36,7 +37,7 @@ const MAX_YIELD_COUNT: usize = 4;
 pub(crate) struct Job {
     pub replica: Arc<Replica>,
     /// Absent on a follower, which cannot write or keep a stream.
-    pub owner: Option<(Arc<Owner>, RequestId)>,
+    pub owner: Option<(Arc<Owner>, RequestName)>,
     /// Absent for a read that any server may answer.
     pub lease: Option<Arc<RequestLease>>,
     pub workload: Arc<Workload>,
@@ -121,11 +122,11 @@ impl Job {
     pub fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
         let (write_access, write_checks) = (self.owner.as_ref())
-            .map(|(owner, request_id)| {
+            .map(|(owner, name)| {
                 let checks = Arc::new(WriteChecks::new(
                     self.replica.clone(),
                     owner.clone(),
-                    *request_id,
+                    name.clone(),
                     self.grant,
                     self.lease.clone(),
                 ));
@@ -187,25 +188,18 @@ impl Job {
         let stream_id = session.has_stream_state().then(|| {
             self.owner
                 .as_ref()
-                .map_or_else(RequestId::generate, |(_, id)| *id)
+                .map_or_else(RequestId::generate, |(_, name)| name.id)
         });
         let baton = (!session.is_closed()).then(|| Baton {
             counters: session.get_counters(),
-            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_epoch())).zip(stream_id),
+            stream: (self.owner.as_ref().map(|(owner, _)| owner.get_own_epoch())).zip(stream_id),
             transaction: TransactionState::from_session(session),
         });
         let baton = baton.map(|baton| baton.encode());
         let body =
             Bytes::from((connection.session).encode_response(baton.as_deref(), &execution.results));
-        if let Some((owner, request_id)) = self.owner.filter(|_| has_changes) {
-            let response = (body.len() <= MAX_RECORDED_RESPONSE_BYTES).then(|| body.clone());
-            owner.submit_changes(
-                execution.changes,
-                IdempotencyRecord {
-                    request_id,
-                    response,
-                },
-            );
+        if let Some((owner, name)) = self.owner.filter(|_| has_changes) {
+            name.submit_changes(&owner, execution.changes, Some(&body));
         }
 
         let stream = match stream_id {

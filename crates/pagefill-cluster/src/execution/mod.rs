@@ -7,6 +7,8 @@ mod grant;
 mod idempotency;
 mod inline;
 mod job;
+mod keys;
+mod lock_holder;
 pub(crate) mod metering;
 mod pipeline;
 mod request_handlers;

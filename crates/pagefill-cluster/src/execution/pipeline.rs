@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
-use pagefill_format::{RequestId, Txid};
+use pagefill_format::Txid;
 use pagefill_hrana::StreamRequest;
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::MissStatistics;
@@ -16,7 +16,8 @@ use crate::{
         Executor,
         admission::Permits,
         job::{Job, Outcome},
-        streams::{TransactionStart, report_expired_stream},
+        keys::RequestName,
+        streams::{StreamClient, TransactionStart, report_expired_stream},
     },
     message::{Pipeline, Reply, baton::Baton, workload::may_read_after_commit},
     peers::request_lease::RequestLease,
@@ -85,7 +86,7 @@ async fn create_owner_job(
     replica: &Arc<Replica>,
     owner: &Arc<Owner>,
     pipeline: &Pipeline,
-    request_id: RequestId,
+    name: &RequestName,
     lease: Option<&Arc<RequestLease>>,
 ) -> Result<(Job, Option<Arc<TransactionStart>>), RequestError> {
     let mut transaction_start = owner
@@ -113,7 +114,7 @@ async fn create_owner_job(
     }
     let job = Job {
         replica: replica.clone(),
-        owner: Some((owner.clone(), request_id)),
+        owner: Some((owner.clone(), name.clone())),
         lease: lease.cloned(),
         workload,
         baton: pipeline.baton,
@@ -259,12 +260,12 @@ impl Executor {
         replica: &Arc<Replica>,
         owner: &Arc<Owner>,
         pipeline: &Pipeline,
-        request_id: RequestId,
+        name: &RequestName,
         lease: Option<&Arc<RequestLease>>,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RequestError> {
         loop {
-            let run = self.run_as_owner(replica, owner, pipeline, request_id, lease, arrived_at);
+            let run = self.run_as_owner(replica, owner, pipeline, name, lease, arrived_at);
             match run.await {
                 Err(RunError::PageMemory(_))
                     if pipeline.baton.stream.is_none()
@@ -280,7 +281,7 @@ impl Executor {
         replica: &Arc<Replica>,
         owner: &Arc<Owner>,
         pipeline: &Pipeline,
-        request_id: RequestId,
+        name: &RequestName,
         lease: Option<&Arc<RequestLease>>,
         arrived_at: Instant,
     ) -> Result<Option<Reply>, RunError> {
@@ -294,7 +295,7 @@ impl Executor {
             return Err(error.into());
         }
         let (job, transaction_start) =
-            create_owner_job(replica, owner, pipeline, request_id, lease).await?;
+            create_owner_job(replica, owner, pipeline, name, lease).await?;
         let _transaction = (job.is_interactive())
             .then(|| owner.get_sessions().streams.track_running_transaction());
         // The stream is resumed first, so that this wait does not count as its idle time.
@@ -312,8 +313,10 @@ impl Executor {
             }
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
-        let may_commit =
-            job.holds_write_lock() || (!is_read_only && pipeline.grant.access == Access::ReadWrite);
+        // The client of a timed key learns an unknown outcome from the key, so no read must settle it.
+        let may_commit = !name.get_key().is_some_and(|key| key.is_timed())
+            && (job.holds_write_lock()
+                || (!is_read_only && pipeline.grant.access == Access::ReadWrite));
         let suspension =
             OptionFuture::from(may_commit.then(|| Box::pin(owner.suspend_peer_reads())));
         let writer_guard = match suspension.await.transpose() {
@@ -381,7 +384,8 @@ impl Executor {
             Err(GateError::Failed(error)) => return Err(error.into()),
         }
         // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
-        let is_cancelled = lease.is_some_and(|lease| lease.is_cancelled());
+        let client = lease.map(|lease| StreamClient::new(lease, name.get_key()));
+        let is_cancelled = client.as_ref().is_some_and(StreamClient::has_left);
         if let Some((stream_id, connection)) = outcome.stream.filter(|_| !is_cancelled) {
             // A request that was predicted to leave no state has not been counted yet.
             if is_read_only && pipeline.baton.stream.is_none() {
@@ -392,7 +396,7 @@ impl Executor {
                 stream_id,
                 connection,
                 &outcome.body,
-                lease.cloned(),
+                client,
                 timeout,
                 transaction_start,
             );

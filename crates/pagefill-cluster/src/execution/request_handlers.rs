@@ -41,7 +41,7 @@ impl Executor {
                         &replica,
                         &owner,
                         &pipeline,
-                        RequestId::generate(),
+                        &RequestId::generate().into(),
                         None,
                         arrived_at,
                     )

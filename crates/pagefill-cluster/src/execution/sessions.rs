@@ -10,7 +10,7 @@ use tokio::{
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::{idempotency::RequestTable, job::WriterQueue, streams::Streams},
+    execution::{idempotency::RequestTable, job::WriterQueue, keys::Keys, streams::Streams},
     peers::{
         Peers,
         request_lease::{
@@ -29,6 +29,7 @@ pub(crate) struct Sessions {
     pub writers: WriterQueue,
     pub forwarded_writes: ForwardedWrites,
     pub requests: RequestTable,
+    pub keys: Keys,
     pub streams: Streams,
     /// A request that may open a stream waits for this lock to be free.
     pub stream_gate: RwLock<()>,

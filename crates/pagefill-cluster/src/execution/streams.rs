@@ -10,13 +10,14 @@ use bytes::Bytes;
 use pagefill_format::RequestId;
 use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::job::MAX_RECORDED_RESPONSE_BYTES,
-    message::baton::Baton,
+    execution::keys::MAX_RECORDED_RESPONSE_BYTES,
+    message::{baton::Baton, idempotency::IdempotencyKey},
     peers::request_lease::RequestLease,
+    replication::commit::get_upload_allowance,
 };
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -46,13 +47,40 @@ impl TransactionStart {
     }
 }
 
+/// What shows that the client of a stream is still there.
+#[derive(Clone)]
+pub(crate) struct StreamClient {
+    /// Of the request or copy that got the stream's baton.
+    pub lease: Arc<RequestLease>,
+    /// Whether another copy can get the baton after that one is cancelled.
+    has_key: bool,
+    pub heartbeat_timeout: Option<Duration>,
+    /// The time of the response, or of the last heartbeat.
+    pub heard_at: Instant,
+}
+
+impl StreamClient {
+    pub fn new(lease: &Arc<RequestLease>, key: Option<&IdempotencyKey>) -> Self {
+        Self {
+            lease: lease.clone(),
+            has_key: key.is_some(),
+            heartbeat_timeout: key.and_then(|key| key.heartbeat_timeout),
+            heard_at: Instant::now(),
+        }
+    }
+
+    /// Returns whether no client will ever get the baton.
+    pub fn has_left(&self) -> bool {
+        !self.has_key && self.lease.is_cancelled()
+    }
+}
+
 struct Stream {
     connection: Connection,
     transaction_start: Option<Arc<TransactionStart>>,
     /// The response that holds its baton, for a retry of that request.
     response: Option<Bytes>,
-    /// The lease of that request. Once it is cancelled, no client gets the baton.
-    lease: Option<Arc<RequestLease>>,
+    client: Option<StreamClient>,
     expires_at: Instant,
 }
 
@@ -65,6 +93,7 @@ pub(crate) struct Streams {
     transaction_starts: Mutex<Vec<Weak<TransactionStart>>>,
     /// Each caller of `expire_writers` holds a clone.
     writer_expiries: Arc<()>,
+    pub lock_holder_suspended: Notify,
 }
 
 impl Streams {
@@ -138,6 +167,45 @@ impl Streams {
         stream.response.clone()
     }
 
+    /// Removes those of `stream_ids` that are suspended. Dropping them rolls back.
+    pub fn take_streams(&self, stream_ids: impl IntoIterator<Item = RequestId>) -> Vec<Connection> {
+        let mut streams = self.suspended.lock();
+        (stream_ids
+            .into_iter()
+            .filter_map(|id| Some(streams.remove(&id)?.connection)))
+        .collect()
+    }
+
+    /// Returns the suspended stream that holds the write lock.
+    pub fn find_lock_holder(&self) -> Option<(RequestId, StreamClient)> {
+        let streams = self.suspended.lock();
+        let (stream_id, stream) = streams
+            .iter()
+            .find(|(_, stream)| stream.connection.holds_write_lock())?;
+        Some((*stream_id, stream.client.clone()?))
+    }
+
+    /// Removes a suspended stream, unless its client has been heard from after `heard_at`.
+    pub fn take_if_silent(&self, stream_id: RequestId, heard_at: Instant) -> Option<Connection> {
+        let mut streams = self.suspended.lock();
+        (streams.get(&stream_id)?.client.as_ref()).filter(|client| client.heard_at == heard_at)?;
+        Some(streams.remove(&stream_id)?.connection)
+    }
+
+    pub fn replace_client(&self, stream_id: RequestId, client: StreamClient) {
+        if let Some(stream) = self.suspended.lock().get_mut(&stream_id) {
+            stream.client = Some(client);
+        }
+    }
+
+    pub fn record_heartbeat(&self, stream_id: RequestId) {
+        if let Some(stream) = self.suspended.lock().get_mut(&stream_id)
+            && let Some(client) = &mut stream.client
+        {
+            client.heard_at = Instant::now();
+        }
+    }
+
     pub fn check_capacity(&self) -> Result<(), RequestError> {
         let message = || format!("the tenant has {MAX_STREAM_COUNT} open streams");
         (self.suspended.lock().len() < MAX_STREAM_COUNT)
@@ -151,7 +219,7 @@ impl Streams {
         stream_id: RequestId,
         connection: Connection,
         response: &Bytes,
-        lease: Option<Arc<RequestLease>>,
+        client: Option<StreamClient>,
         transaction_timeout: Duration,
         transaction_start: Option<Arc<TransactionStart>>,
     ) {
@@ -180,10 +248,18 @@ impl Streams {
             connection,
             transaction_start,
             response: (response.len() <= MAX_RECORDED_RESPONSE_BYTES).then(|| response.clone()),
-            lease,
+            // A client sends no heartbeat until it has the response.
+            client: client.map(|client| StreamClient {
+                heard_at: client.heard_at + get_upload_allowance(response.len() as u64),
+                ..client
+            }),
             expires_at: Instant::now() + timeout,
         };
+        let holds_write_lock = stream.connection.holds_write_lock();
         self.suspended.lock().insert(stream_id, stream);
+        if holds_write_lock {
+            self.lock_holder_suspended.notify_one();
+        }
     }
 
     /// Removes the streams that have been idle too long, or whose baton is lost. Dropping them rolls back.
@@ -193,7 +269,7 @@ impl Streams {
             .lock()
             .extract_if(.., |_, stream| {
                 stream.expires_at <= now
-                    || (stream.lease.as_ref()).is_some_and(|lease| lease.is_cancelled())
+                    || (stream.client.as_ref()).is_some_and(StreamClient::has_left)
                     || self.is_expired_writer(stream)
             })
             .map(|(_, stream)| stream.connection)

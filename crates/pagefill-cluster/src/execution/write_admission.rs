@@ -5,12 +5,12 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use pagefill_format::{IdempotencyRecord, RequestId};
 use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
 use pagefill_volume::Change;
 
 use crate::{
     error::{ErrorKind, RequestError},
+    execution::keys::RequestName,
     message::grant::Grant,
     peers::request_lease::RequestLease,
     replication::{owner::Owner, replica::Replica},
@@ -21,7 +21,7 @@ use crate::{
 pub(crate) struct WriteChecks {
     replica: Arc<Replica>,
     owner: Arc<Owner>,
-    request_id: RequestId,
+    name: RequestName,
     grant: Grant,
     lease: Option<Arc<RequestLease>>,
     has_submitted_changes: AtomicBool,
@@ -36,14 +36,14 @@ impl WriteChecks {
     pub fn new(
         replica: Arc<Replica>,
         owner: Arc<Owner>,
-        request_id: RequestId,
+        name: RequestName,
         grant: Grant,
         lease: Option<Arc<RequestLease>>,
     ) -> Self {
         Self {
             replica,
             owner,
-            request_id,
+            name,
             grant,
             lease,
             has_submitted_changes: false.into(),
@@ -128,11 +128,7 @@ impl WriteAdmission for WriteChecks {
             )
         });
         self.has_submitted_changes.store(true, Relaxed);
-        let idempotency_record = IdempotencyRecord {
-            request_id: self.request_id,
-            response: None,
-        };
-        self.owner.submit_changes(changes, idempotency_record);
+        self.name.submit_changes(&self.owner, changes, None);
         self.clear_committing_lease();
     }
 }

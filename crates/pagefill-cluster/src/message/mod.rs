@@ -3,6 +3,7 @@
 pub(crate) mod baton;
 pub(crate) mod envelope;
 pub(crate) mod grant;
+pub(crate) mod idempotency;
 pub(crate) mod route;
 pub(crate) mod status;
 mod version3;
@@ -28,6 +29,7 @@ use crate::{
     message::{
         baton::Baton,
         grant::Grant,
+        idempotency::IdempotencyKey,
         route::Route,
         status::{Failover, Restoration, TenantStatus},
         workload::PipelineRequests,
@@ -170,6 +172,14 @@ pub(crate) enum TenantRequest {
     ProbeLayerWrite,
     /// Gives a standby its owner's encoded profile.
     AdoptProfile(Bytes),
+    /// A server that would ignore the key cannot decode this.
+    ExecuteWithKey {
+        pipeline: Pipeline,
+        attempt: Attempt,
+        key: IdempotencyKey,
+    },
+    /// The client of the stream with this id is alive.
+    Heartbeat(RequestId),
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);
@@ -197,12 +207,12 @@ pub(crate) enum Request {
 impl Request {
     /// Returns whether a late or abandoned delivery could undo what clients or operators did since.
     pub fn needs_lease(&self) -> bool {
-        use TenantRequest::{Delete, Execute, Operate, Restore};
+        use TenantRequest::{Delete, Execute, ExecuteWithKey, Operate, Restore};
         match self {
             Self::Tenant(_, request) => {
                 matches!(
                     **request,
-                    Execute { .. } | Operate(_) | Restore(..) | Delete(_)
+                    Execute { .. } | ExecuteWithKey { .. } | Operate(_) | Restore(..) | Delete(_)
                 )
             }
             _ => matches!(self, Self::Drain),

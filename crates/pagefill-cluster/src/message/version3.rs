@@ -1,6 +1,6 @@
 //! Converts to and from version 3, which `0fdca77` speaks. No other module knows that version.
 //!
-//! Its fields are positional, it has no timeout, and two of its texts are part of the protocol.
+//! Its fields are positional, it has no timeout, and three of its texts are part of the protocol.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::{
 pub(super) const VERSION: u32 = 3;
 /// Stands for `ErrorCause::ResponseLost`.
 const LOST_RESPONSE_MESSAGE: &str = "the write was applied, but its response was lost";
+/// Begins the error for a request of a later release.
+const MALFORMED_MESSAGE_PREFIX: &str = "a peer message is malformed";
 /// The `fill_error` of a listed tenant whose server cannot confirm its ownership.
 const UNCONFIRMED_FILL_ERROR: &str = "the owner cannot confirm that it is still the owner";
 
@@ -59,6 +61,11 @@ pub(super) fn convert_response(response: &mut Response) {
                 && error.message == LOST_RESPONSE_MESSAGE =>
         {
             error.cause = Some(ErrorCause::ResponseLost)
+        }
+        Response::Reply(Reply::Failed(error))
+            if error.message.starts_with(MALFORMED_MESSAGE_PREFIX) =>
+        {
+            error.cause = Some(ErrorCause::UnknownRequest)
         }
         Response::Reply(Reply::Tenants(statuses)) => {
             statuses.retain(|status| status.fill_error.as_deref() != Some(UNCONFIRMED_FILL_ERROR))

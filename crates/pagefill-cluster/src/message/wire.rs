@@ -75,17 +75,18 @@ impl Message {
             return None;
         };
         match &**request {
-            TenantRequest::Read { pipeline, .. } | TenantRequest::Execute { pipeline, .. } => {
-                pipeline.grant.key_id
-            }
+            TenantRequest::Read { pipeline, .. }
+            | TenantRequest::Execute { pipeline, .. }
+            | TenantRequest::ExecuteWithKey { pipeline, .. } => pipeline.grant.key_id,
             _ => None,
         }
     }
 
     pub fn set_token_key_id(&mut self, key_id: Option<KeyId>) {
         if let Self::Request(Request::Tenant(_, request) | Request::Relay(_, _, request)) = self
-            && let TenantRequest::Read { pipeline, .. } | TenantRequest::Execute { pipeline, .. } =
-                &mut **request
+            && let TenantRequest::Read { pipeline, .. }
+            | TenantRequest::Execute { pipeline, .. }
+            | TenantRequest::ExecuteWithKey { pipeline, .. } = &mut **request
         {
             pipeline.grant.key_id = key_id;
         }

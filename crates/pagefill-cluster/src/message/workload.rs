@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    message::baton::Baton,
+    message::{baton::Baton, idempotency::IdempotencyKey},
 };
 
 /// Parsing more than this would delay the other tasks of an async worker thread.
@@ -114,6 +114,7 @@ pub struct ParsedPipeline {
     pub baton: Option<Baton>,
     /// For a stream without stored SQL.
     pub workload: Arc<Workload>,
+    pub key: Option<IdempotencyKey>,
     byte_count: usize,
 }
 
@@ -129,6 +130,7 @@ impl ParsedPipeline {
         Ok(Self {
             baton,
             workload,
+            key: None,
             byte_count,
         })
     }

@@ -195,6 +195,7 @@ impl TenantTasks for Node {
     fn spawn_owner_tasks(&self, replica: &Arc<Replica>, owner: &Arc<Owner>) {
         owner.spawn((self.group_changes.clone()).run_group_changes(owner.clone(), replica.clone()));
         owner.spawn((self.standby_updates.clone()).run_updates(owner.clone(), replica.clone()));
+        owner.spawn(owner.clone().run_lock_holder_checks(self.peers.clone()));
         let (fills, compactions, collector) = (
             self.fills.clone(),
             self.compactions.clone(),

@@ -13,13 +13,14 @@ use crate::{
     error::RequestError,
     execution::metering::is_spool_read,
     message::{
-        Reply, Request, TenantRequest,
+        Attempt, Pipeline, Reply, Request, TenantRequest,
+        idempotency::IdempotencyKey,
         wire::{Message, Response},
     },
     node::{Node, local_read::report_panic},
     peers::{
         inbound::{Dispatcher, RequestContext},
-        request_lease::LeaseGrantor,
+        request_lease::{LeaseGrantor, RequestLease},
     },
     placement::Load,
     transport::MessageHandler,
@@ -68,26 +69,47 @@ impl Node {
         Ok(Reply::Done)
     }
 
+    async fn answer_attempt(
+        &self,
+        tenant: &TenantName,
+        pipeline: Pipeline,
+        attempt: Attempt,
+        key: Option<IdempotencyKey>,
+        lease: &Arc<RequestLease>,
+    ) -> Result<Reply, RequestError> {
+        let (arrived_at, is_spool_read) = (Instant::now(), is_spool_read(&pipeline));
+        let result = (self
+            .executor
+            .handle_execute(tenant, pipeline, attempt, key, lease))
+        .await;
+        (self.meter).record_request(tenant, arrived_at, is_spool_read, result)
+    }
+
     async fn handle_tenant_request(
         self: &Arc<Self>,
         tenant: &TenantName,
         request: TenantRequest,
         context: &RequestContext,
     ) -> Result<Reply, RequestError> {
-        let (arrived_at, lease) = (Instant::now(), &context.lease);
+        let lease = &context.lease;
         Ok(match request {
             TenantRequest::Read {
                 pipeline,
                 known_route,
             } => self.answer_read(tenant, pipeline, known_route).await?,
             TenantRequest::Execute { pipeline, attempt } => {
-                let is_spool_read = is_spool_read(&pipeline);
-                let result = self
-                    .executor
-                    .handle_execute(tenant, pipeline, attempt, lease)
-                    .await;
-                self.meter
-                    .record_request(tenant, arrived_at, is_spool_read, result)?
+                (self.answer_attempt(tenant, pipeline, attempt, None, lease)).await?
+            }
+            TenantRequest::ExecuteWithKey {
+                pipeline,
+                attempt,
+                key,
+            } => (self.answer_attempt(tenant, pipeline, attempt, Some(key), lease)).await?,
+            TenantRequest::Heartbeat(stream_id) => {
+                if let Some((_, owner)) = self.replicas.find_owner(tenant) {
+                    owner.get_sessions().streams.record_heartbeat(stream_id);
+                }
+                Reply::Done
             }
             TenantRequest::Acquire {
                 prefetch,

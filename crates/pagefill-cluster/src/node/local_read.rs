@@ -41,6 +41,7 @@ impl Node {
         let baton = parsed.baton.unwrap_or_default();
         if baton.stream.is_some()
             || parsed.workload.intent != Intent::ReadOnly
+            || parsed.key.is_some_and(|key| !key.allows_plain_read())
             || self.replicas.find_owner(tenant).is_none()
         {
             return Ok(None);

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::join_all};
-use pagefill_format::TenantName;
+use pagefill_format::{KeyOrigin, TenantName};
 use pagefill_hrana::PipelineRequest;
 use pagefill_store::Store;
 
@@ -32,7 +32,7 @@ use crate::{
     },
     maintenance::{collection::Collector, compaction::Compactions, fill::Fills},
     membership::{settings::Settings, version::WriteVersion},
-    message::{grant::Grant, wire::Message, workload::ParsedPipeline},
+    message::{baton::Baton, grant::Grant, wire::Message, workload::ParsedPipeline},
     options::NodeOptions,
     peers::Peers,
     process::Process,
@@ -249,6 +249,16 @@ impl Node {
                     .await
             }
         }
+    }
+
+    /// Returns what a client may state as the origin of a key that it creates now.
+    pub fn get_key_origin(&self, tenant: &TenantName) -> KeyOrigin {
+        self.router.get_key_origin(tenant)
+    }
+
+    /// Tells the owner that the client of the stream of `baton` is alive.
+    pub async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {
+        self.router.send_heartbeat(tenant, baton).await
     }
 
     /// Answers a message from another server's `Transport::call`.

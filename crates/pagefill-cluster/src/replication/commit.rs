@@ -410,13 +410,16 @@ impl Owner {
                 txid,
                 byte_count,
                 is_resident: is_resident != Some(false),
-                payload: Arc::new(Commit {
-                    timestamp_ms: replication.process.store.get_unix_time_ms(),
-                    durable_slot_count: 0,
-                    entry_count: 1,
-                    layer,
-                    idempotency_records: batch.idempotency_records,
-                }),
+                payload: Arc::new(
+                    Commit {
+                        timestamp_ms: replication.process.store.get_unix_time_ms(),
+                        durable_slot_count: 0,
+                        entry_count: 1,
+                        layer,
+                        idempotency_records: batch.idempotency_records,
+                    }
+                    .cover_key_times(),
+                ),
             };
             (replica.driver)
                 .handle_event_if(Event::Submit(entry), || !self.stepped_down.is_cancelled());

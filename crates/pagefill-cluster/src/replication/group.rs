@@ -253,6 +253,11 @@ impl GroupDriver {
             .find_map(find)
     }
 
+    /// Returns whether `matches` holds for an entry of this owner that is durable outside the bucket.
+    pub fn has_durable_entry(&self, matches: impl FnMut(&LogEntry) -> bool) -> bool {
+        (self.state.lock().machine.iter_durable_entries()).any(matches)
+    }
+
     /// Returns the newest durable txid. It is that of the volume, unless the generation changes afterwards.
     pub fn get_durable_txid(&self) -> Txid {
         self.state.lock().durable_txid

@@ -127,6 +127,11 @@ impl Owner {
         self.stored.borrow().0
     }
 
+    /// Like `get_epoch`, but never one of an earlier owner.
+    pub fn get_own_epoch(&self) -> Epoch {
+        self.get_epoch().max(self.first_epoch)
+    }
+
     pub fn observe_head(&self, head: &LogHead) {
         let (epoch, txid) = (head.state.position.epoch, head.state.txid);
         self.commits.lock().observe_log_state(&head.state);

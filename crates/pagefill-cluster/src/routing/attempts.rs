@@ -16,7 +16,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     error::{ErrorCause, ErrorKind, RequestError},
-    message::{Attempt, Pipeline, Reply, Request, Retry, TenantRequest, route::Route},
+    message::{
+        Attempt, Pipeline, Reply, Request, Retry, TenantRequest, idempotency::IdempotencyKey,
+        route::Route,
+    },
     peers::{failure_detector::FAILURE_TIMEOUT, request_lease::LeaseGrantor},
     routing::{
         Router,
@@ -62,7 +65,7 @@ impl Router {
     }
 
     /// Returns the server to send `request` to, and the message that gets it to the owner of `route`.
-    fn address_owner(
+    pub(super) fn address_owner(
         &self,
         tenant: &TenantName,
         route: &Route,
@@ -92,7 +95,8 @@ impl Router {
         create_request: impl Fn(Attempt) -> TenantRequest,
     ) -> Result<Reply, RequestError> {
         let grantor = LeaseGrantor::new(&self.peers);
-        let result = (self.send_attempts(tenant, None, &grantor, create_request, None)).await;
+        let result =
+            (self.send_attempts(tenant, None, &grantor, create_request, None, false)).await;
         grantor.wait_for_expiry().await;
         result
     }
@@ -108,12 +112,14 @@ impl Router {
         grantor: &'a LeaseGrantor,
         create_request: impl Fn(Attempt) -> TenantRequest,
         mut abandoned_call: Option<oneshot::Sender<AbandonedCall<'a>>>,
+        has_key: bool,
     ) -> Result<Reply, RequestError> {
         let (request_id, mut retry) = (grantor.request_id, None::<Retry>);
         let mut min_epoch = Epoch::ZERO;
         let mut rounds = Rounds::new();
         let mut may_exclude_refusal = prefetch.is_some();
-        let mut needs_lookup = !self.routes.has_recent_route(tenant);
+        // Without a key, a retry is looked up among the commits after the route's txid.
+        let mut needs_lookup = !has_key && !self.routes.has_recent_route(tenant);
         let error = loop {
             if let Err(error) = rounds.start_next(tenant).await {
                 break error;
@@ -207,6 +213,11 @@ impl Router {
                     });
                     retry.attempt_count += 1;
                 }
+                Ok(Reply::Failed(error))
+                    if has_key && error.cause == Some(ErrorCause::UnknownRequest) =>
+                {
+                    break ErrorCause::UnknownRequest.into();
+                }
                 // An owner fails a retry only after it has found no idempotency record, or says that it cannot tell.
                 Ok(Reply::Failed(error)) => return Err(error),
                 Ok(reply) => return Ok(reply),
@@ -241,16 +252,31 @@ impl Router {
         sql: &TrackedSql<'_>,
         grantor: &LeaseGrantor,
         pipeline: &Pipeline,
+        key: Option<IdempotencyKey>,
     ) -> Result<Reply, RequestError> {
         let is_first_retry = AtomicBool::new(false);
         let create_request = |attempt: Attempt| {
             let attempt_count = attempt.retry.map(|retry| retry.attempt_count);
             is_first_retry.store(attempt_count == Some(1), Relaxed);
             let pipeline = pipeline.clone();
-            TenantRequest::Execute { pipeline, attempt }
+            match key {
+                Some(key) => TenantRequest::ExecuteWithKey {
+                    pipeline,
+                    attempt,
+                    key,
+                },
+                None => TenantRequest::Execute { pipeline, attempt },
+            }
         };
         let (sender, abandoned_call) = oneshot::channel::<AbandonedCall>();
-        let attempts = self.send_attempts(tenant, Some(sql), grantor, create_request, Some(sender));
+        let attempts = self.send_attempts(
+            tenant,
+            Some(sql),
+            grantor,
+            create_request,
+            Some(sender),
+            key.is_some(),
+        );
         let mut attempts = pin!(attempts);
         let mut late_response = pin!(maybe_done(async { abandoned_call.await.ok()?.await }));
         let result = tokio::select! {

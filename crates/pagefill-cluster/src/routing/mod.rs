@@ -4,6 +4,7 @@ mod attempts;
 mod candidates;
 pub(crate) mod client_routes;
 mod crash_limit;
+mod keys;
 pub(crate) mod rounds;
 mod router;
 pub(crate) mod routes;

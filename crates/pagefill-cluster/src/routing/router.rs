@@ -91,7 +91,9 @@ impl Router {
             grant,
         };
         let sql = TrackedSql::new(&pipeline.requests, &self.peers);
-        let is_read = baton.stream.is_none() && intent == Intent::ReadOnly;
+        let is_read = baton.stream.is_none()
+            && intent == Intent::ReadOnly
+            && parsed.key.is_none_or(|key| key.allows_plain_read());
         if is_read && let Some(body) = self.route_read(tenant, &pipeline, &sql).await? {
             return Ok(body);
         }
@@ -106,7 +108,12 @@ impl Router {
             self.request_owner(tenant, None, false).await?;
         }
         let grantor = LeaseGrantor::new(&self.peers);
-        let mut result = (self.send_pipeline(tenant, &sql, &grantor, &pipeline)).await;
+        let key = parsed.prepare_key(grant).await;
+        let mut result = (self.send_pipeline(tenant, &sql, &grantor, &pipeline, key)).await;
+        if (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::KeyRefused) {
+            // The client's next key takes its position from the route.
+            _ = self.request_owner(tenant, None, false).await;
+        }
         // After any other result, the owner's request table or a new epoch excludes a late attempt.
         if let Err(error) = &mut result
             && error.kind == ErrorKind::OutcomeUnknown
@@ -114,6 +121,8 @@ impl Router {
             let is_query = intent == Intent::ReadOnly && !parsed.may_commit().await;
             match is_query {
                 true => error.kind = ErrorKind::Unavailable,
+                // No read settles the write, and the client's next copy need not wait.
+                false if key.is_some_and(|key| key.is_timed()) => {}
                 false => grantor.wait_for_expiry().await,
             }
         }

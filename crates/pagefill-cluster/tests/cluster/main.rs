@@ -9,6 +9,8 @@ mod crashes;
 mod faulty_disk;
 #[path = "support/fixture.rs"]
 mod fixture;
+#[path = "support/keyed.rs"]
+mod keyed;
 #[path = "support/small_server.rs"]
 mod small_server;
 #[path = "support/streams.rs"]
@@ -26,6 +28,7 @@ mod group_health;
 mod handover;
 mod idle_closure;
 mod idle_tenant;
+mod keys;
 mod late_activation;
 mod late_requests;
 mod leases;

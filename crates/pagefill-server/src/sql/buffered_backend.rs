@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_cluster::{Grant, ParsedPipeline};
+use pagefill_cluster::{Grant, IdempotencyKey, ParsedPipeline};
 use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
@@ -26,8 +26,10 @@ impl BufferedBackend {
         tenant: &TenantName,
         request: PipelineRequest,
         grant: Grant,
+        key: Option<IdempotencyKey>,
     ) -> Result<(Bytes, Option<Reservation>), ApiError> {
-        let pipeline = ParsedPipeline::new(request, grant.profile).await?;
+        let mut pipeline = ParsedPipeline::new(request, grant.profile).await?;
+        pipeline.key = key;
         let json = self.backend.execute(tenant, &pipeline, grant).await?;
         let refusal = match self.buffers.reserve_if_large(tenant, json.len()) {
             Ok(reservation) => return Ok((json, reservation)),

@@ -82,7 +82,10 @@ impl BackendStream {
             baton: self.baton.clone(),
             requests,
         };
-        let (json, reservation) = self.backend.execute(&self.tenant, request, grant).await?;
+        let (json, reservation) = self
+            .backend
+            .execute(&self.tenant, request, grant, None)
+            .await?;
         let mut response: RawResponse =
             serde_json::from_slice(&json).map_err(report_invalid_response)?;
         self.baton = response.baton;

@@ -262,7 +262,9 @@ impl BucketCopy {
         }
         let is_final =
             |id: LayerId| id.epoch <= manifest.state.position.epoch && !source.keeps_layer(id);
-        let mut garbage = inventory.find_garbage(bucket, manifest.clone(), is_final);
+        let mut garbage = inventory
+            .find_garbage(bucket, manifest.clone(), is_final)
+            .await?;
         garbage.spare_records_from(lineage::find_copied_end(&manifest));
         Ok((garbage, manifest))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_format::{LogState, Manifest, Position, RequestId, Txid};
+use pagefill_format::{KeyHistory, LogState, Manifest, Position, RequestId, Txid};
 
 use super::{lost_records::Proofs, recent_requests::RecentRequests};
 use crate::{COLLECTION_GRACE, LayerStack, LeaseStart};
@@ -22,6 +22,7 @@ pub struct LogHead {
     /// Whether the last `Log::catch_up` returned before it had found the end of the log.
     pub(super) has_stopped_early: bool,
     pub(super) recent_requests: RecentRequests,
+    pub keys: KeyHistory,
 }
 
 pub enum IdempotencyLookup {
@@ -34,8 +35,16 @@ pub enum IdempotencyLookup {
 
 impl LogHead {
     /// Returns the head at the floor of `manifest`.
-    pub(super) fn new(manifest: Manifest, manifest_read_at: LeaseStart, stack: LayerStack) -> Self {
+    pub(super) fn new(
+        manifest: Manifest,
+        manifest_read_at: LeaseStart,
+        stack: LayerStack,
+        now_ms: u64,
+    ) -> Self {
+        let mut keys = KeyHistory::default();
+        keys.skip_records(&manifest.state, now_ms);
         Self {
+            keys,
             state: manifest.state.clone(),
             stack: stack.into(),
             manifest: manifest.into(),
@@ -71,8 +80,9 @@ impl LogHead {
     }
 
     /// Frees the idempotency records and responses that no retry needs any more. Applying a record does so too.
-    pub fn remove_expired_idempotency_records(&mut self) {
+    pub fn remove_expired_idempotency_records(&mut self, now_ms: u64) {
         self.recent_requests.remove_expired_idempotency_records();
+        (self.keys).remove_expired_keys(self.manifest.state.position, now_ms);
     }
 
     /// Returns the number of records after the manifest's floor.

@@ -38,9 +38,8 @@ impl RecentRequests {
             self.floor_txid = start.1;
         }
         let now = Instant::now();
-        for idempotency_record in
-            (record.get_commits().iter()).flat_map(|commit| &commit.idempotency_records)
-        {
+        let records = (record.get_commits().iter()).flat_map(|commit| &commit.idempotency_records);
+        for idempotency_record in records.filter(|record| !record.has_key()) {
             self.idempotency_records
                 .push_back((idempotency_record.request_id, end.1, now));
             if let Some(response) = idempotency_record.response.clone() {
@@ -49,7 +48,6 @@ impl RecentRequests {
                     .push_back((idempotency_record.request_id, response, now));
             }
         }
-        self.remove_expired_idempotency_records();
     }
 
     pub fn remove_expired_idempotency_records(&mut self) {

@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::select_all;
 use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use tokio::{
@@ -74,6 +75,19 @@ impl RouterProbe {
                 self.confirmed_count.store(ping_index + 1, SeqCst);
             }
         }
+    }
+}
+
+impl RouterProbe {
+    /// Returns once the router, or its relay, has been unresponsive for as long as an owner that is
+    /// replaced. One that this server cannot connect to has that long to answer a challenge.
+    async fn wait_for_outage(&self, peers: &Arc<Peers>) {
+        sleep(CHALLENGE_DELAY).await;
+        let threshold = peers.get_takeover_timeout();
+        let servers = std::iter::once(&self.path.router).chain(&self.path.relay);
+        let outages =
+            servers.map(|server| Box::pin(peers.wait_for_outage(server, threshold, None)));
+        tokio::join!(biased; sleep(threshold), select_all(outages));
     }
 }
 
@@ -175,6 +189,18 @@ impl RouterCheck {
 impl RequestLease {
     pub(super) fn get_probe(&self) -> Option<Arc<RouterProbe>> {
         self.state.borrow().probe.clone()
+    }
+
+    /// Returns whether the request's router answers. Without a return path, it is this server.
+    pub async fn probe_router(&self, peers: &Arc<Peers>) -> bool {
+        let Some(probe) = self.get_probe() else {
+            return true;
+        };
+        tokio::select! {
+            biased;
+            () = probe.wait_for_response(peers, probe.sent_count.load(SeqCst)) => true,
+            () = probe.wait_for_outage(peers) => false,
+        }
     }
 
     /// Returns once a sender that still waits has granted a term after this call.

@@ -2,12 +2,13 @@
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::response::{ErrorResponse, IntoResponse, Response};
-use pagefill_cluster::Grant;
+use pagefill_cluster::{Grant, IdempotencyKey};
 use pagefill_format::TenantName;
 use pagefill_hrana::CLIENT_HEADER;
 use pagefill_sql::ClientProfile;
 use serde::de::DeserializeOwned;
 
+use super::keys::parse_key;
 use super::refused_drivers::identify_driver;
 use crate::buffer_budget::Reservation;
 use crate::request_body::read_body;
@@ -20,6 +21,7 @@ use crate::{AppState, get_bearer_token};
 pub(super) struct Authorized<T> {
     pub tenant: TenantName,
     pub grant: Grant,
+    pub key: Option<IdempotencyKey>,
     pub body: T,
     pub _reservations: Vec<Reservation>,
 }
@@ -45,7 +47,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         let (parts, body) = request.into_parts();
         let authorize =
             || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
-        authorize()?;
+        let access = authorize()?.access;
         let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);
         let json = read_body(body, MAX_REQUEST_BYTES, |length| {
             let buffers = &state.backend.buffers;
@@ -61,6 +63,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
             state.refusal_log.record_refusal(&tenant, driver);
             return Err(driver.create_response(&parts, &json).into());
         }
+        let key = parse_key(parts.uri.path(), &parts.headers, &json, access)?;
         let body = parse_json(json).await?;
         let profile = match parts.headers.contains_key(CLIENT_HEADER) {
             true => ClientProfile::Native,
@@ -73,6 +76,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         Ok(Self {
             tenant,
             grant,
+            key,
             body,
             _reservations: reservations,
         })

@@ -32,6 +32,7 @@ pub(super) async fn serve_cursor(
         grant,
         body: CursorRequest { baton, batch },
         _reservations,
+        ..
     }: Authorized<CursorRequest>,
 ) -> Response {
     let tracked_request = (state.http_drain).track_request(baton.as_deref(), false);

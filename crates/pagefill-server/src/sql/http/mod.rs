@@ -3,6 +3,7 @@
 mod authorized;
 mod cursor;
 mod expired_stream;
+mod keys;
 mod pipeline;
 mod refusal_log;
 mod refused_drivers;
@@ -29,6 +30,8 @@ pub(super) fn build_router() -> Router<AppState> {
         .route("/v3", get(|| async { "Hrana 3 is supported\n" }))
         .route("/v2/pipeline", post(pipeline::serve_pipeline))
         .route("/v3/pipeline", post(pipeline::serve_pipeline))
+        .route(keys::KEYED_PIPELINE_PATH, post(pipeline::serve_pipeline))
+        .route("/v3/keyed/heartbeat", post(keys::serve_heartbeat))
         .route("/v3/cursor", post(cursor::serve_cursor))
         .route("/v3-protobuf", any(reject_protobuf))
         .route("/v3-protobuf/{*endpoint}", any(reject_protobuf))

@@ -10,6 +10,7 @@ use pagefill_sql::{ClientProfile, find_discarded_state};
 use super::authorized::Authorized;
 use super::create_json_response;
 use super::expired_stream::{answer_expired_rollback, report_stream_error};
+use super::keys::{KEYED_PIPELINE_PATH, add_origin_headers};
 use crate::buffer_budget::attach_reservation;
 use crate::sql::buffered_backend::find_baton;
 use crate::sql::stream::report_invalid_response;
@@ -29,10 +30,15 @@ pub(crate) async fn answer_pipeline_request(
     tenant: TenantName,
     request: Request,
 ) -> Response {
-    match Authorized::read_request(state, tenant, request).await {
+    let keyed_tenant = (request.uri().path() == KEYED_PIPELINE_PATH).then(|| tenant.clone());
+    let mut response = match Authorized::read_request(state, tenant, request).await {
         Ok(request) => execute_pipeline(state, request).await.into_response(),
         Err(error) => Err::<(), _>(error).into_response(),
+    };
+    if let Some(tenant) = keyed_tenant {
+        add_origin_headers(state, &tenant, &mut response);
     }
+    response
 }
 
 async fn execute_pipeline(
@@ -40,6 +46,7 @@ async fn execute_pipeline(
     Authorized {
         tenant,
         grant,
+        key,
         body,
         _reservations,
     }: Authorized<PipelineRequest>,
@@ -60,7 +67,7 @@ async fn execute_pipeline(
         .filter(|_| grant.profile == ClientProfile::Hrana))
     .and_then(|baton| answer_expired_rollback(baton, &body.requests));
     let tracked_request = (state.http_drain).track_request(baton.as_deref(), closes_stream);
-    let result = state.backend.execute(&tenant, body, grant).await;
+    let result = state.backend.execute(&tenant, body, grant, key).await;
     let next_baton = result.as_ref().map(|(json, _)| find_baton(json));
     tracked_request.finish_request(next_baton).await;
     let json = match (result, discarded_state) {

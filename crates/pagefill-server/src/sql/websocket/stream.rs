@@ -469,7 +469,7 @@ impl StreamTask {
             (self
                 .stream
                 .backend
-                .execute(&self.stream.tenant, request, self.grant))
+                .execute(&self.stream.tenant, request, self.grant, None))
             .await?;
             self.grant_checked_at = Some(started_at);
         }

@@ -1,0 +1,55 @@
+//! What a router does for requests with idempotency keys, apart from forwarding them.
+
+use pagefill_format::{KeyOrigin, TenantName};
+use pagefill_protocol::keys::CopyKind;
+use pagefill_sql::Access;
+
+use crate::{
+    message::{
+        TenantRequest, baton::Baton, grant::Grant, idempotency::IdempotencyKey,
+        workload::ParsedPipeline,
+    },
+    peers::failure_detector::FAILURE_TIMEOUT,
+    routing::Router,
+};
+
+impl ParsedPipeline {
+    /// Returns the key as the owner needs it.
+    pub(super) async fn prepare_key(&self, grant: Grant) -> Option<IdempotencyKey> {
+        let mut key = self.key?;
+        // It decides nothing for a first copy, which is spared the scan of its SQL.
+        key.copy.may_commit_anywhere = self.baton.is_none_or(|baton| baton.stream.is_none())
+            && grant.access == Access::ReadWrite
+            && (key.copy.kind == CopyKind::First || self.may_commit().await);
+        Some(key)
+    }
+}
+
+impl Router {
+    pub fn get_key_origin(&self, tenant: &TenantName) -> KeyOrigin {
+        KeyOrigin {
+            time_ms: self.process.store.get_unix_time_ms(),
+            position: (self.routes.get_route(tenant))
+                .map(|route| (route.position.epoch, route.txid)),
+        }
+    }
+
+    /// A lost heartbeat costs at most the transaction, so it is not retried.
+    pub async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {
+        let Some((epoch, stream_id)) = baton.stream else {
+            return;
+        };
+        if (self.routes.get_route(tenant)).is_none_or(|route| route.position.epoch < epoch) {
+            _ = self.request_owner(tenant, None, false).await;
+        }
+        if let Some(route) = self.routes.get_route(tenant)
+            && let Some((receiver, request)) =
+                self.address_owner(tenant, &route, TenantRequest::Heartbeat(stream_id))
+        {
+            (self
+                .peers
+                .call_with_timeout(&receiver, request, FAILURE_TIMEOUT))
+            .await;
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Every copy of a request with an idempotency key has the same outcome. Time is virtual.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all};
+use object_store::ObjectStore;
+use pagefill_cluster::{
+    CopyKind::{First, Repeat, Settle},
+    ErrorKind, Operation,
+};
+use pagefill_format::Durability;
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    crashes::{Cluster, SETTLING_TIME},
+    keyed::KeyedRequest,
+};
+
+const LEVELS: [Durability; 2] = [Durability::Bucket, Durability::Replicated];
+const INSERT: &str = "INSERT INTO item VALUES (random()) RETURNING body";
+/// More commits than the log state has idempotency records.
+const EVICTING_ROW_COUNT: usize = 2080;
+
+async fn evict_records(cluster: &Cluster, index: usize) {
+    join_all((0..16).map(|_| cluster.insert_rows(index, EVICTING_ROW_COUNT / 16))).await;
+}
+
+async fn run_operation(cluster: &Cluster, index: usize, operation: Operation) {
+    let tenants = &cluster.get_node(index).tenants;
+    (tenants.run_operation(&cluster.tenant, operation).await).unwrap();
+}
+
+/// Compacts the log, and replaces every server with one that has an empty disk.
+async fn replace_servers(cluster: &mut Cluster) {
+    run_operation(cluster, 0, Operation::Compact).await;
+    let indexes = Vec::from_iter(0..cluster.processes.len());
+    cluster.crash_servers(&indexes);
+    for index in indexes {
+        cluster.start_server(index, None).await;
+    }
+}
+
+async fn count_archives(cluster: &Cluster) -> usize {
+    let objects: Vec<_> = cluster.network.bucket.list(None).collect().await;
+    let keys = objects.into_iter().map(|object| object.unwrap().location);
+    keys.filter(|key| key.as_ref().contains("/app/keys/"))
+        .count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_and_late_copies_get_one_response_across_a_failover() {
+    let large_insert = "INSERT INTO item VALUES (1) RETURNING hex(randomblob(300000))";
+    for (durability, sql) in LEVELS
+        .into_iter()
+        .flat_map(|level| [(level, INSERT), (level, large_insert)])
+    {
+        let cluster = Cluster::start(4, durability).await;
+        let [owner, standby, _] = cluster.get_group(0).await;
+        let requests = [
+            KeyedRequest::new_opaque(sql),
+            KeyedRequest::new_timed(&cluster, 0, sql),
+        ];
+        let mut responses = Vec::new();
+        for request in &requests {
+            let copies = join_all((0..4).map(|index| request.send(&cluster, index, Repeat))).await;
+            assert!(copies[0].is_ok() && copies.iter().all(|copy| *copy == copies[0]));
+            responses.push(copies[0].clone());
+        }
+        cluster.crash_servers(&[owner]);
+        for (request, expected) in requests.iter().zip(responses) {
+            assert_eq!(request.send(&cluster, standby, First).await, expected);
+        }
+        assert_eq!(cluster.count_rows(standby).await.unwrap(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_with_another_body_is_refused() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let request = KeyedRequest::new_opaque(INSERT);
+    request.send(&cluster, 0, First).await.unwrap();
+    for sql in ["INSERT INTO item VALUES (2)", "SELECT 1"] {
+        let other = KeyedRequest {
+            key: request.key.clone(),
+            ..KeyedRequest::new_opaque(sql)
+        };
+        assert_eq!(
+            other.send(&cluster, 1, First).await,
+            Err(ErrorKind::KeyReused)
+        );
+    }
+    assert_eq!(cluster.count_rows(0).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn opaque_key_outlasts_a_busy_tenant_and_all_servers_and_then_expires() {
+    let mut cluster = Cluster::start(3, Durability::Bucket).await;
+    // Together they exceed the responses that a server keeps in memory.
+    let large_insert = "INSERT INTO item VALUES (1) RETURNING hex(randomblob(2500000))";
+    let requests = [INSERT, large_insert, large_insert].map(KeyedRequest::new_opaque);
+    let responses = join_all(
+        requests
+            .iter()
+            .map(|request| request.send(&cluster, 0, First)),
+    )
+    .await;
+    evict_records(&cluster, 0).await;
+    replace_servers(&mut cluster).await;
+    sleep(Duration::from_secs(200)).await;
+    for (request, expected) in requests.iter().zip(responses) {
+        assert!(expected.is_ok() && request.send(&cluster, 1, First).await == expected);
+    }
+    assert_eq!(
+        cluster.count_rows(0).await.unwrap(),
+        3 + EVICTING_ROW_COUNT as u64
+    );
+    run_operation(&cluster, 0, Operation::Gc).await;
+    assert_ne!(count_archives(&cluster).await, 0);
+    sleep(Duration::from_secs(500)).await;
+    run_operation(&cluster, 0, Operation::Gc).await;
+    assert_eq!(count_archives(&cluster).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_belong_to_one_tenant_of_a_name() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let (opaque, timed) = (
+        KeyedRequest::new_opaque(INSERT),
+        KeyedRequest::new_timed(&cluster, 0, INSERT),
+    );
+    let old_response = opaque.send(&cluster, 0, First).await.unwrap();
+    run_operation(&cluster, 0, Operation::Compact).await;
+    assert_eq!(count_archives(&cluster).await, 1);
+    (cluster
+        .get_node(0)
+        .tenants
+        .delete_tenant(&cluster.tenant)
+        .await)
+        .unwrap();
+    assert_eq!(count_archives(&cluster).await, 0);
+    cluster.create_tenant(Durability::Bucket).await;
+    assert_eq!(
+        timed.send(&cluster, 0, First).await,
+        Err(ErrorKind::KeyRefused)
+    );
+    assert_ne!(opaque.send(&cluster, 0, First).await.unwrap(), old_response);
+    assert_eq!(cluster.count_rows(0).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn timed_key_that_is_too_old_or_from_the_future_never_runs() {
+    let mut cluster = Cluster::start(3, Durability::Bucket).await;
+    let old_request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    old_request.send(&cluster, 0, First).await.unwrap();
+    evict_records(&cluster, 0).await;
+    replace_servers(&mut cluster).await;
+    let mut future_request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    future_request.origin.as_mut().unwrap().time_ms += 60_000;
+    for request in [&old_request, &future_request] {
+        assert_eq!(
+            request.send(&cluster, 0, Repeat).await,
+            Err(ErrorKind::KeyRefused)
+        );
+    }
+    // A new position decides a key whose time cannot.
+    let mut request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    request.origin.as_mut().unwrap().time_ms = 0;
+    request.send(&cluster, 0, First).await.unwrap();
+    assert_eq!(
+        cluster.count_rows(0).await.unwrap(),
+        2 + EVICTING_ROW_COUNT as u64
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcome_without_a_commit_binds_a_late_copy_on_the_next_owner() {
+    let copy_rows = "INSERT INTO item SELECT 2 FROM item";
+    for (durability, kind) in LEVELS
+        .into_iter()
+        .flat_map(|level| [(level, Repeat), (level, Settle)])
+    {
+        let cluster = Cluster::start(4, durability).await;
+        let [owner, standby, _] = cluster.get_group(0).await;
+        let request = KeyedRequest::new_timed(&cluster, 0, copy_rows);
+        let expected = request.send(&cluster, owner, kind).await;
+        assert_eq!(
+            expected.as_ref().err(),
+            (kind == Settle).then_some(&ErrorKind::NotApplied)
+        );
+        cluster.crash_servers(&[owner]);
+        cluster.insert_rows(standby, 1).await;
+        assert_eq!(request.send(&cluster, standby, First).await, expected);
+        assert_eq!(cluster.count_rows(standby).await.unwrap(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_of_a_stream_runs_once_through_any_server() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let mut response = Value::Null;
+    for sql in ["BEGIN IMMEDIATE", INSERT, INSERT, "COMMIT"] {
+        let request = KeyedRequest::new_timed(&cluster, 0, sql).in_stream(&response);
+        response = request.send(&cluster, 0, First).await.unwrap();
+        for index in 0..4 {
+            assert_eq!(
+                request.send(&cluster, index, Repeat).await.unwrap(),
+                response
+            );
+        }
+    }
+    assert_eq!(cluster.count_rows(0).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_on_a_lost_stream_is_settled_by_its_key() {
+    for (durability, is_delivered) in LEVELS
+        .into_iter()
+        .flat_map(|level| [(level, true), (level, false)])
+    {
+        let cluster = Cluster::start(4, durability).await;
+        let [owner, standby, _] = cluster.get_group(0).await;
+        let mut response = Value::Null;
+        for sql in ["BEGIN", INSERT] {
+            let request = KeyedRequest::new_timed(&cluster, owner, sql).in_stream(&response);
+            response = request.send(&cluster, owner, First).await.unwrap();
+        }
+        let commit = KeyedRequest::new_timed(&cluster, owner, "COMMIT").in_stream(&response);
+        let expected = match is_delivered {
+            true => commit.send(&cluster, owner, First).await,
+            false => Err(ErrorKind::StreamExpired),
+        };
+        cluster.crash_servers(&[owner]);
+        assert_eq!(commit.send(&cluster, standby, Repeat).await, expected);
+        assert_eq!(
+            cluster.count_rows(standby).await.unwrap(),
+            u64::from(is_delivered)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn settlement_releases_the_write_lock_and_fences_a_late_commit() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    for is_opening_settled in [true, false] {
+        let begin = KeyedRequest::new_timed(&cluster, 0, "BEGIN IMMEDIATE").in_stream(&Value::Null);
+        let response = begin.send(&cluster, 0, First).await.unwrap();
+        let commit = KeyedRequest::new_timed(&cluster, 0, "COMMIT").in_stream(&response);
+        let (settled, expected) = match is_opening_settled {
+            true => (&begin, ErrorKind::StreamExpired),
+            false => (&commit, ErrorKind::NotApplied),
+        };
+        let started_at = Instant::now();
+        assert_eq!(
+            settled.send(&cluster, 1, Settle).await,
+            Err(ErrorKind::NotApplied)
+        );
+        cluster.insert_rows(2, 1).await;
+        assert!(started_at.elapsed() < Duration::from_millis(100));
+        assert_eq!(commit.send(&cluster, 0, First).await, Err(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_confirm_reads_while_the_owner_runs_timed_writes() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    let request = KeyedRequest::new_timed(&cluster, owner, "DELETE FROM item WHERE body = 0");
+    cluster.insert_rows(owner, 1).await;
+    sleep(SETTLING_TIME).await;
+    request.send(&cluster, owner, First).await.unwrap();
+    cluster.crash_servers(&[owner]);
+    let started_at = Instant::now();
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), 1);
+    // A takeover takes 45 ms.
+    assert!(started_at.elapsed() < Duration::from_millis(30));
+}

@@ -1,0 +1,131 @@
+//! Keeps opaque idempotency keys in the bucket after compaction has removed their records from the tail.
+//!
+//! An archive is stored before the manifest whose floor passes its records. So a listing that
+//! follows the read of a manifest has every key before that manifest's floor.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagefill_format::{
+    ArchivedKey, KeyArchive, KeyQueue, Manifest, OPAQUE_KEY_RETENTION_MS, Position,
+    TenantLifecycle, envelope::Envelope,
+};
+use pagefill_store::Priority;
+
+use crate::{Log, StorageError, TenantBucket, bucket::report_corruption, run_blocking};
+
+const READ_CONCURRENCY: usize = 64;
+
+/// An archive is named after its last key.
+struct ArchiveName {
+    object_key: String,
+    position: Position,
+    applied_at_ms: u64,
+}
+
+impl TenantBucket {
+    /// Returns the archives in the order of the log.
+    async fn list_key_archives(
+        &self,
+        priority: Priority,
+    ) -> Result<Vec<ArchiveName>, StorageError> {
+        let prefix = self.format_key("keys/");
+        let parse_name = |object_key: String| {
+            let (position, time) = object_key.strip_prefix(&prefix)?.split_once('.')?;
+            Some(ArchiveName {
+                position: Position::parse(position)?,
+                applied_at_ms: time.parse().ok()?,
+                object_key,
+            })
+        };
+        let entries = self.store.list(&prefix, priority).await?.into_iter();
+        Ok(entries.filter_map(|entry| parse_name(entry.key)).collect())
+    }
+
+    fn has_expired(&self, archive: &ArchiveName) -> bool {
+        (self.store.get_unix_time_ms()).saturating_sub(archive.applied_at_ms)
+            > OPAQUE_KEY_RETENTION_MS
+    }
+
+    /// Returns the object keys of the archives that have expired, or whose tenant `manifest` shows to be deleted.
+    pub(crate) async fn list_released_key_archives(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<String>, StorageError> {
+        let is_released = |archive: &ArchiveName| match manifest.lifecycle {
+            TenantLifecycle::Deleted => archive.position < manifest.state.position,
+            _ => archive.position.epoch < manifest.state.first_epoch || self.has_expired(archive),
+        };
+        let archives = self.list_key_archives(Priority::Maintenance).await?;
+        let released = archives.into_iter().filter(is_released);
+        Ok(released.map(|archive| archive.object_key).collect())
+    }
+
+    /// An archive that has expired since its listing has no keys.
+    async fn read_key_archive(&self, name: ArchiveName) -> Result<Vec<ArchivedKey>, StorageError> {
+        let object = self.read_object::<KeyArchive>(&name.object_key, Priority::Commit);
+        let Some((archive, _)) = object.await? else {
+            return Ok(Vec::new());
+        };
+        (run_blocking(move || archive.decode_keys()).await)
+            .map_err(report_corruption(&name.object_key))
+    }
+}
+
+impl Log {
+    /// Stores the opaque keys of the tail's records before `end`, if there are any.
+    pub async fn archive_keys(&self, end: Position) -> Result<(), StorageError> {
+        let keys = {
+            let head = self.lock_head();
+            (head.keys).list_opaque_keys(head.manifest.state.position, end)
+        };
+        let Some(last) = keys.last() else {
+            return Ok(());
+        };
+        let name = format!("keys/{}.{}", last.position, last.applied_at_ms);
+        let bytes = run_blocking(move || KeyArchive::new(&keys).encode()).await;
+        let object_key = self.bucket.format_key(name);
+        Ok((self.bucket.store.put(&object_key, bytes, Priority::Commit)).await?)
+    }
+
+    async fn list_retained_key_archives(&self) -> Result<Vec<ArchiveName>, StorageError> {
+        let first_epoch = self.lock_head().state.first_epoch;
+        let mut archives = self.bucket.list_key_archives(Priority::Commit).await?;
+        archives
+            .retain(|name| name.position.epoch >= first_epoch && !self.bucket.has_expired(name));
+        Ok(archives)
+    }
+
+    /// Adds the opaque keys of the records that the head has skipped.
+    pub async fn load_key_archives(&self) -> Result<(), StorageError> {
+        let Some(gap_end) = self.lock_head().keys.get_gap_end() else {
+            return Ok(());
+        };
+        let mut archives = stream::iter(self.list_retained_key_archives().await?)
+            .map(|name| self.bucket.read_key_archive(name))
+            .buffered(READ_CONCURRENCY);
+        let mut queue = KeyQueue::default();
+        while let Some(mut keys) = archives.try_next().await? {
+            // A successor's archive can have keys that this head has not reached.
+            keys.retain(|key| key.position < gap_end);
+            queue.add_archive(keys);
+        }
+        self.lock_head().keys.adopt_archives(gap_end, queue);
+        Ok(())
+    }
+
+    /// Returns the recorded response of the opaque key `name`, whose log record is at `position`.
+    pub async fn read_archived_response(
+        &self,
+        name: u64,
+        position: Position,
+    ) -> Result<Option<Bytes>, StorageError> {
+        let archives = self.list_retained_key_archives().await?.into_iter();
+        for archive in archives.filter(|archive| archive.position >= position) {
+            let mut keys = self.bucket.read_key_archive(archive).await?.into_iter();
+            if let Some(key) = keys.find(|key| key.id.name == name) {
+                return Ok(key.response);
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,406 @@
+//! One request with an idempotency key, whose copies reach two successive owners in any order.
+//!
+//! The owners run the product's `KeyTable` and `KeyHistory`. The log state keeps one idempotency
+//! record instead of 2,048, and each run either commits or ends without a change.
+
+use bytes::Bytes;
+use pagefill_format::{
+    ArchivedKey, Commit, Epoch, IdempotencyRecord, KeyHistory, KeyId, KeyLookup, KeyOrigin,
+    KeyOutcome, KeyQueue, LogRecord, LogState, OPAQUE_KEY_RETENTION_MS, Position, RequestId,
+    RequestKey, Txid,
+};
+use pagefill_protocol::keys::{CopyKind, Decision, KeyCopy, KeyTable, Submission};
+
+use super::Scenario;
+
+const KEY_ID: KeyId = KeyId {
+    name: 1,
+    content: 1,
+};
+const CREATION_TIME_MS: u64 = 0;
+const KEY_TIME_MS: u64 = 10_000;
+const COMMITTED: KeyOutcome = KeyOutcome::Response(Bytes::from_static(b"committed"));
+const UNCHANGED: KeyOutcome = KeyOutcome::Response(Bytes::from_static(b"unchanged"));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum)]
+pub enum KeyBug {
+    /// A copy releases the key's lock before it runs
+    RunWithoutLock,
+    /// A submission leaves the table before the log has it
+    ForgottenSubmission,
+    /// A key that may have been evicted counts as new
+    IgnoredFloor,
+    /// A successor does not note that it has skipped records
+    UnnotedGap,
+    /// A position at the floor counts as one after it
+    PositionAtFloor,
+    /// Compaction stores no archive
+    MissingArchive,
+    /// A repeat's outcome without a commit is not recorded
+    UnrecordedRepeat,
+    /// The client accepts the first copy's response after it has sent another
+    FinalFirstResponse,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum CopyState {
+    Unsent,
+    Sent,
+    Running {
+        owner_index: usize,
+    },
+    AwaitingRecord {
+        owner_index: usize,
+        outcome: KeyOutcome,
+    },
+    Ended,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Owner {
+    table: KeyTable,
+    history: KeyHistory,
+    /// How many records of the log it has passed.
+    record_count: usize,
+    unstored: Vec<Submission>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct KeyScenario {
+    bug: Option<KeyBug>,
+    key: RequestKey,
+    copies: [(CopyKind, CopyState); 3],
+    /// The last one is the current owner.
+    owners: Vec<Owner>,
+    /// Each record, and whether it has a transaction.
+    log: Vec<(RequestId, Option<Bytes>, bool)>,
+    archive: Vec<ArchivedKey>,
+    other_commit_count: usize,
+    /// What the client has reported to its application.
+    final_outcome: Option<KeyOutcome>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum KeyStep {
+    Send(usize),
+    Deliver {
+        copy_index: usize,
+        owner_index: usize,
+    },
+    Run {
+        copy_index: usize,
+        has_changes: bool,
+    },
+    Fail(usize),
+    Answer(usize),
+    Store,
+    CommitOtherRequest,
+    ExpireKeys,
+    TakeOver {
+        has_history: bool,
+    },
+}
+
+fn to_position(record_count: usize) -> Position {
+    Position::default().add_slots(record_count as u64)
+}
+
+impl KeyScenario {
+    /// Returns the first states: each kind of key, with each kind of third copy.
+    pub fn list_first_states(bug: Option<KeyBug>) -> Vec<Self> {
+        let origin = |position| {
+            let time_ms = KEY_TIME_MS;
+            Some(KeyOrigin { time_ms, position })
+        };
+        let txid = Txid::FIRST + u64::from(bug == Some(KeyBug::PositionAtFloor));
+        let origins = [None, origin(None), origin(Some((Epoch::ZERO, txid)))];
+        let create_state = |origin: Option<KeyOrigin>, last_kind| {
+            let first_kind = origin.map_or(CopyKind::Repeat, |_| CopyKind::First);
+            Self {
+                bug,
+                key: RequestKey { id: KEY_ID, origin },
+                copies: [first_kind, CopyKind::Repeat, last_kind]
+                    .map(|kind| (kind, CopyState::Unsent)),
+                owners: vec![Owner::default()],
+                log: Vec::new(),
+                archive: Vec::new(),
+                other_commit_count: 0,
+                final_outcome: None,
+            }
+        };
+        let last_kinds = [CopyKind::Repeat, CopyKind::Settle];
+        (origins.into_iter())
+            .flat_map(|origin| last_kinds.map(|kind| create_state(origin, kind)))
+            .collect()
+    }
+
+    fn has_bug(&self, bug: KeyBug) -> bool {
+        self.bug == Some(bug)
+    }
+
+    fn get_copy(&self, copy_index: usize) -> KeyCopy {
+        KeyCopy {
+            key: self.key,
+            kind: self.copies[copy_index].0,
+            may_commit_anywhere: !self.has_bug(KeyBug::UnrecordedRepeat),
+        }
+    }
+
+    fn get_log_state(&self, record_count: usize) -> LogState {
+        let mut state = LogState {
+            position: to_position(record_count),
+            txid: Txid::FIRST,
+            timestamp_ms: CREATION_TIME_MS,
+            ..LogState::default()
+        };
+        for (request_id, _, has_changes) in &self.log[..record_count] {
+            if *has_changes {
+                (state.txid, state.timestamp_ms) = (state.txid.next(), KEY_TIME_MS);
+            }
+            if let Some((_, txid)) = state.idempotency_records.pop_front() {
+                state.idempotency_floor_txid = txid;
+            }
+            (state.idempotency_records).push_back((*request_id, state.txid));
+        }
+        state
+    }
+
+    fn append_record(&mut self, record: IdempotencyRecord, has_changes: bool) {
+        let position = to_position(self.log.len());
+        (self.log).push((record.request_id, record.response.clone(), has_changes));
+        let commit = LogRecord::Commit(Commit {
+            idempotency_records: vec![record],
+            ..Commit::default()
+        });
+        let owner = self.owners.last_mut().expect("there is an owner");
+        owner.history.add_record(&commit, position, KEY_TIME_MS);
+        owner.record_count += 1;
+    }
+
+    fn submit_outcome(&mut self, copy_index: usize, owner_index: usize, outcome: KeyOutcome) {
+        let owner = &self.owners[owner_index];
+        let has_changes = outcome == COMMITTED;
+        let submission = Submission {
+            record: self.key.create_record(&outcome),
+            txid: self.get_log_state(owner.record_count).txid + u64::from(has_changes),
+            has_changes,
+        };
+        let has_lock = !self.has_bug(KeyBug::RunWithoutLock);
+        let owner = &mut self.owners[owner_index];
+        if has_lock {
+            owner.table.add_submission(KEY_ID.name, submission.clone());
+            owner.table.end_copy(KEY_ID.name);
+        }
+        owner.unstored.push(submission);
+        self.copies[copy_index].1 = CopyState::AwaitingRecord {
+            owner_index,
+            outcome,
+        };
+    }
+
+    /// Ends a copy that holds the lock and has changed nothing.
+    fn conclude_copy(&mut self, copy_index: usize, owner_index: usize, outcome: KeyOutcome) {
+        if self.get_copy(copy_index).needs_record() {
+            return self.submit_outcome(copy_index, owner_index, outcome);
+        }
+        if !self.has_bug(KeyBug::RunWithoutLock) {
+            let table = &mut self.owners[owner_index].table;
+            table.add_unrecorded_outcome(KEY_ID.name, outcome.clone(), Default::default());
+            table.end_copy(KEY_ID.name);
+        }
+        self.answer_copy(copy_index, outcome);
+    }
+
+    fn answer_copy(&mut self, copy_index: usize, outcome: KeyOutcome) {
+        self.copies[copy_index].1 = CopyState::Ended;
+        let is_final = self.copies[copy_index].0 != CopyKind::First
+            || self.copies[1].1 == CopyState::Unsent
+            || self.has_bug(KeyBug::FinalFirstResponse);
+        if is_final {
+            self.final_outcome.get_or_insert(outcome);
+        }
+    }
+
+    fn deliver_copy(&mut self, copy_index: usize, owner_index: usize) {
+        let (copy, bug) = (self.get_copy(copy_index), self.bug);
+        let state = self.get_log_state(self.owners[owner_index].record_count);
+        let Owner { table, history, .. } = &mut self.owners[owner_index];
+        table.remove_expired_entries(Default::default(), |name, txid| {
+            state.txid > txid || history.has_key(name) || bug == Some(KeyBug::ForgottenSubmission)
+        });
+        let look_up_key = || match history.look_up_key(&copy.key, &state) {
+            KeyLookup::Undecidable if bug == Some(KeyBug::IgnoredFloor) => KeyLookup::Absent,
+            lookup => lookup,
+        };
+        let decode = |response: &Bytes| KeyOutcome::decode(response).expect("the record is valid");
+        let decision = table.begin_copy(&copy, RequestId::NIL, look_up_key);
+        if bug == Some(KeyBug::RunWithoutLock) {
+            table.end_copy(KEY_ID.name);
+        }
+        match decision {
+            Decision::Run => self.copies[copy_index].1 = CopyState::Running { owner_index },
+            Decision::Conclude(outcome) => self.conclude_copy(copy_index, owner_index, outcome),
+            Decision::Wait => {}
+            Decision::Replay(Submission { record, .. }) => {
+                let outcome = decode(&record.response.expect("a key's record has a response"));
+                self.copies[copy_index].1 = CopyState::AwaitingRecord {
+                    owner_index,
+                    outcome,
+                };
+            }
+            Decision::Logged(KeyLookup::Found {
+                response: Some(response),
+                ..
+            }) => self.answer_copy(copy_index, decode(&response)),
+            Decision::Logged(KeyLookup::NeedsArchives) => {
+                let (mut keys, gap_end) = (KeyQueue::default(), history.get_gap_end());
+                keys.add_archive(self.archive.clone());
+                history.adopt_archives(gap_end.expect("archives follow a gap"), keys);
+            }
+            Decision::Logged(_) | Decision::Reused => self.copies[copy_index].1 = CopyState::Ended,
+        }
+    }
+
+    fn take_over(&mut self, has_history: bool) {
+        let (mut history, record_count) = (self.owners[0].history.clone(), self.log.len());
+        if !has_history {
+            let state = self.get_log_state(record_count);
+            if !self.has_bug(KeyBug::MissingArchive) {
+                self.archive = history.list_opaque_keys(Position::default(), state.position);
+            }
+            history = KeyHistory::default();
+            if !self.has_bug(KeyBug::UnnotedGap) {
+                history.skip_records(&state, KEY_TIME_MS);
+            }
+        }
+        self.owners.push(Owner {
+            history,
+            record_count,
+            ..Owner::default()
+        });
+    }
+
+    fn check_promises(&self) -> Result<(), &'static str> {
+        let is_commit = |(request_id, _, has_changes): &&(RequestId, _, bool)| {
+            *request_id == KEY_ID.into() && *has_changes
+        };
+        match (
+            self.log.iter().filter(is_commit).count(),
+            &self.final_outcome,
+        ) {
+            (2.., _) => Err("the request was applied twice"),
+            (0, Some(outcome)) if *outcome == COMMITTED => Err("an acknowledged write is lost"),
+            (1, Some(outcome)) if *outcome != COMMITTED => {
+                Err("the request was applied, and its client was told otherwise")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Scenario for KeyScenario {
+    type Step = KeyStep;
+
+    fn list_steps(&self) -> Vec<KeyStep> {
+        let (mut steps, last_index) = (Vec::new(), self.owners.len() - 1);
+        for (copy_index, (_, state)) in self.copies.iter().enumerate() {
+            match state {
+                CopyState::Unsent if self.final_outcome.is_none() => {
+                    steps.push(KeyStep::Send(copy_index));
+                    break;
+                }
+                CopyState::Sent => {
+                    steps.extend((0..=last_index).map(|owner_index| KeyStep::Deliver {
+                        copy_index,
+                        owner_index,
+                    }))
+                }
+                CopyState::Running { owner_index } => {
+                    steps.push(KeyStep::Fail(copy_index));
+                    // A result without a commit needs a confirmed read.
+                    let choices = [true, false].into_iter();
+                    let choices =
+                        choices.filter(|has_changes| *has_changes || *owner_index == last_index);
+                    steps.extend(choices.map(|has_changes| KeyStep::Run {
+                        copy_index,
+                        has_changes,
+                    }));
+                }
+                CopyState::AwaitingRecord { owner_index, .. }
+                    if self.owners[*owner_index].unstored.is_empty() =>
+                {
+                    steps.push(KeyStep::Answer(copy_index))
+                }
+                _ => {}
+            }
+        }
+        let has_unstored = !self.owners[last_index].unstored.is_empty();
+        steps.extend(has_unstored.then_some(KeyStep::Store));
+        steps.extend(
+            (self.other_commit_count < 1 && !has_unstored).then_some(KeyStep::CommitOtherRequest),
+        );
+        // An opaque key is promised only until it expires.
+        steps.extend(self.key.origin.map(|_| KeyStep::ExpireKeys));
+        if last_index == 0 {
+            steps.extend([true, false].map(|has_history| KeyStep::TakeOver { has_history }));
+        }
+        steps
+    }
+
+    fn take_step(&mut self, step: KeyStep) -> Result<(), &'static str> {
+        let last_index = self.owners.len() - 1;
+        match step {
+            KeyStep::Send(copy_index) => self.copies[copy_index].1 = CopyState::Sent,
+            KeyStep::Deliver {
+                copy_index,
+                owner_index,
+            } => self.deliver_copy(copy_index, owner_index),
+            KeyStep::Run { copy_index, .. }
+            | KeyStep::Fail(copy_index)
+            | KeyStep::Answer(copy_index) => {
+                match (
+                    step,
+                    std::mem::replace(&mut self.copies[copy_index].1, CopyState::Ended),
+                ) {
+                    (
+                        KeyStep::Run {
+                            has_changes: true, ..
+                        },
+                        CopyState::Running { owner_index },
+                    ) => self.submit_outcome(copy_index, owner_index, COMMITTED),
+                    (KeyStep::Run { .. }, CopyState::Running { owner_index }) => {
+                        self.conclude_copy(copy_index, owner_index, UNCHANGED)
+                    }
+                    (_, CopyState::Running { owner_index }) => {
+                        self.owners[owner_index].table.end_copy(KEY_ID.name)
+                    }
+                    (_, CopyState::AwaitingRecord { outcome, .. }) => {
+                        self.answer_copy(copy_index, outcome)
+                    }
+                    (_, state) => unreachable!("{step:?} is not a step of {state:?}"),
+                }
+            }
+            KeyStep::Store => {
+                let submission = self.owners[last_index].unstored.remove(0);
+                self.append_record(submission.record, submission.has_changes);
+            }
+            KeyStep::CommitOtherRequest => {
+                self.other_commit_count += 1;
+                let (request_id, response) = (RequestId::NIL, None);
+                self.append_record(
+                    IdempotencyRecord {
+                        request_id,
+                        response,
+                    },
+                    true,
+                );
+            }
+            KeyStep::ExpireKeys => {
+                let now_ms = KEY_TIME_MS + OPAQUE_KEY_RETENTION_MS + 1;
+                (self.owners[last_index].history).remove_expired_keys(Position::default(), now_ms);
+            }
+            KeyStep::TakeOver { has_history } => self.take_over(has_history),
+        }
+        self.check_promises()
+    }
+}
