@@ -23,7 +23,7 @@ use crate::{
     quota::compute_size_limit,
     spill::SpillCounter,
     transaction::{Transaction, require_transaction},
-    vfs::{DatabaseFile, invalidate_page_cache},
+    vfs::{CHANGE_COUNTER_OFFSET, DatabaseFile, invalidate_page_cache},
 };
 
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
@@ -91,6 +91,8 @@ pub(crate) struct LiveFile {
     /// Whether SQLite may use the pages that it cached before the current transaction.
     keeps_page_cache: bool,
     cache_emptied_at: Instant,
+    /// The bytes that SQLite last read at `CHANGE_COUNTER_OFFSET`, and the state that has them.
+    change_counter: Option<(Txid, [u8; 16])>,
     /// The last result of `read_schema_version`, and the state that it was read from.
     schema_version: Option<(Txid, u32)>,
     /// The schema version that the open transaction has used, and the latest known state that has it.
@@ -143,6 +145,7 @@ impl LiveFile {
             dependency: Dependency::default(),
             keeps_page_cache: false,
             cache_emptied_at: Instant::now(),
+            change_counter: None,
             schema_version: None,
             pinned_schema: None,
             last_error: None,
@@ -382,6 +385,17 @@ impl DatabaseFile for LiveFile {
         if !self.keeps_page_cache && invalidate_page_cache(offset, buffer) {
             return Ok(true);
         }
+        // Otherwise every transaction would read and verify page 1.
+        let counter_snapshot = (self.transaction.as_ref())
+            .filter(|_| offset == CHANGE_COUNTER_OFFSET && !self.is_writing)
+            .map(|transaction| &transaction.snapshot);
+        if let (Some(snapshot), Some((txid, bytes))) = (counter_snapshot, self.change_counter)
+            && (snapshot.txid, buffer.len()) == (txid, bytes.len())
+        {
+            buffer.copy_from_slice(&bytes);
+            self.dependency.record_read(1, snapshot.header_txid);
+            return Ok(true);
+        }
         // SQLite reads the header once without a lock, to learn the page size.
         let mut unlocked = None;
         let transaction = match &self.transaction {
@@ -429,6 +443,9 @@ impl DatabaseFile for LiveFile {
             }
             Ok(())
         });
+        if let (Some(snapshot), Ok(true)) = (counter_snapshot, &result) {
+            self.change_counter = Some(snapshot.txid).zip((&*buffer).try_into().ok());
+        }
         if let Err(error) = &result {
             (self.last_error, self.has_failed_read) = (Some(error.clone()), true);
         }

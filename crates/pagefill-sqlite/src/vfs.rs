@@ -80,10 +80,12 @@ pub(crate) trait DatabaseFile: Send {
     fn record_error(&mut self, _error: FileError) {}
 }
 
+/// SQLite reads 16 bytes here at the start of each transaction, and keeps its page cache if they are unchanged.
+pub(crate) const CHANGE_COUNTER_OFFSET: u64 = 24;
+
 /// If SQLite is reading the change counter to validate its page cache, answers with a value that no
 /// header has, and returns true.
 pub(crate) fn invalidate_page_cache(offset: u64, buffer: &mut [u8]) -> bool {
-    const CHANGE_COUNTER_OFFSET: u64 = 24;
     if offset == CHANGE_COUNTER_OFFSET {
         buffer.fill(0xff);
     }

@@ -8,7 +8,6 @@
 //! a page that a later commit has overwritten fails its checksum.
 
 use std::{
-    cell::RefCell,
     collections::BTreeMap,
     fs::File,
     io,
@@ -18,7 +17,7 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, compute_checksum};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 const ENTRIES_PER_BLOCK: u32 = 256;
 const BLOCK_BYTES: usize = 4 * ENTRIES_PER_BLOCK as usize;
@@ -32,13 +31,13 @@ const EMPTY_BLOCK: Block = [NO_ENTRY; ENTRIES_PER_BLOCK as usize];
 
 /// The id of a `Checksums`, the index of one of its blocks, and that block's digest.
 type BlockKey = (u64, u32, u32);
+type BlockSlot = Mutex<Option<Box<(BlockKey, Block)>>>;
 
 static NEXT_ID: AtomicU64 = AtomicU64::new(0);
 
-thread_local! {
-    /// The block that this thread verified last. A scan reads it for many pages.
-    static LAST_BLOCK: RefCell<Option<(BlockKey, Block)>> = const { RefCell::new(None) };
-}
+/// Stored blocks that have passed their digest, for all volumes. Each has one possible slot. They take up to
+/// 5 MiB, and spare a second system call for each page of up to 4 GiB of 4 KiB pages.
+static VERIFIED_BLOCKS: [BlockSlot; 4096] = [const { Mutex::new(None) }; _];
 
 /// Returns the checksum of a page or the digest of a block. Neither is ever 0.
 pub(crate) fn compute_nonzero_checksum(bytes: &[u8]) -> u32 {
@@ -131,21 +130,20 @@ impl Checksums {
             .find_map(|blocks| get_entry(blocks.get(&block_index)?));
         let digest = tables.get_digest(block_index);
         drop(tables);
-        let read_entry = |last_block: &mut Option<(BlockKey, Block)>| {
+        checksum.or_else(|| {
             let key = (self.id, block_index, digest);
-            match last_block {
-                Some((last_key, block)) if *last_key == key => get_entry(block),
-                _ => get_entry(
-                    &last_block
-                        .insert((
-                            key,
-                            read_cached_block(file, is_in_memory, block_index, digest)?,
-                        ))
-                        .1,
-                ),
+            // An odd multiplier spreads the first blocks of consecutive volumes over all slots.
+            let slot_index =
+                (self.id as usize * 2531 + block_index as usize) % VERIFIED_BLOCKS.len();
+            let slot = &VERIFIED_BLOCKS[slot_index];
+            if let Some((_, block)) = slot.lock().as_deref().filter(|(other, _)| *other == key) {
+                return get_entry(block);
             }
-        };
-        checksum.or_else(|| LAST_BLOCK.with_borrow_mut(read_entry))
+            // The slot is not locked during the read, as the disk may stall.
+            let block = read_cached_block(file, is_in_memory, block_index, digest)?;
+            *slot.lock() = Some(Box::new((key, block)));
+            get_entry(&block)
+        })
     }
 
     /// Returns the pages of the block of `page_number`, if that block is stored and damaged.
