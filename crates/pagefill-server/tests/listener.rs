@@ -112,3 +112,46 @@ async fn shutdown_serves_a_connection_in_the_accept_backlog() {
     stream.read_to_string(&mut response).unwrap();
     assert!(response.ends_with("pong"), "{response}");
 }
+
+/// A request with an `Origin` goes through the router, and one without it does not.
+#[tokio::test]
+async fn pipeline_is_checked_alike_with_and_without_the_router() {
+    let (url, ..) = start_server(Router::new());
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let refused_body = r#"{"baton":null,"requests":[{"type":"sequence","sql":"SELECT 1"}]}"#;
+    for (method, tenant, host, body, expected_code) in [
+        ("POST", "acme", "pages.example", "{}", "FORBIDDEN"),
+        ("POST", "acme", "localhost", "{", "INVALID_REQUEST"),
+        (
+            "POST",
+            "%61cme",
+            "localhost",
+            refused_body,
+            "CLIENT_REFUSED",
+        ),
+        ("POST", "acme", "localhost", refused_body, "CLIENT_REFUSED"),
+        ("POST", "a$", "localhost", refused_body, "INVALID_REQUEST"),
+        ("PUT", "acme", "localhost", "{}", "METHOD_NOT_ALLOWED"),
+    ] {
+        let mut responses = Vec::new();
+        for origin in [None, Some("http://localhost:3000")] {
+            let url = format!("{url}/t/{tenant}/v3/pipeline");
+            let mut request = client.request(method.parse().unwrap(), url);
+            if let Some(origin) = origin {
+                request = request.header("origin", origin);
+            }
+            let response = request
+                .header("host", host)
+                .body(body)
+                .send()
+                .await
+                .unwrap();
+            if origin.is_some() && expected_code != "FORBIDDEN" {
+                assert_eq!(response.headers()["access-control-allow-origin"], "*");
+            }
+            responses.push((response.status(), response.text().await.unwrap()));
+        }
+        assert_eq!(responses[0], responses[1]);
+        assert!(responses[0].1.contains(expected_code), "{responses:?}");
+    }
+}
