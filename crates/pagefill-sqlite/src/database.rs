@@ -19,7 +19,7 @@ use rusqlite::ErrorCode;
 use tokio::{sync::OwnedMutexGuard, time::Instant};
 
 use crate::{
-    FileError, MissStatistics, Workload,
+    FileError, MissStatistics, Predictor, Workload,
     auto_vacuum::observe_vacuums,
     heap::{TenantScope, has_room_for_caches},
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
@@ -166,6 +166,7 @@ pub struct Database {
     pub volume: Arc<Volume>,
     options: DatabaseOptions,
     run_ahead: Arc<RunAhead>,
+    pub predictor: Arc<Predictor>,
     /// The `LiveFile::pre_commit_snapshot` of the request that holds the write lock.
     published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
     idle_connections: Mutex<Vec<Connection>>,
@@ -205,6 +206,7 @@ impl Database {
         Arc::new(Self {
             volume,
             options,
+            predictor: Predictor::new(run_ahead.clone()),
             run_ahead,
             published_snapshot: Arc::default(),
             idle_connections: Mutex::default(),
@@ -334,6 +336,7 @@ impl Database {
         self.has_connection.store(false, Relaxed);
         std::mem::take(&mut *self.idle_connections.lock());
         self.run_ahead.drop_idle_connections();
+        self.predictor.forget_recent_statements();
     }
 
     /// Executes `workload`, blocking on missing pages. Without `write_access` it cannot commit.

@@ -15,6 +15,7 @@ mod index_search;
 mod live_file;
 mod miss;
 mod placeholder;
+mod prediction;
 mod quota;
 mod round;
 mod run_ahead;
@@ -33,5 +34,6 @@ pub use database::{
 };
 pub use heap::{install_allocator, set_heap_limit};
 pub use miss::MissStatistics;
+pub use prediction::{Observation, Predictor};
 pub use run_ahead::Workload;
 pub use vfs::{FileError, TemporaryDatabase};

@@ -1,7 +1,8 @@
 //! Run-ahead: finds many of a request's misses at once, where SQLite alone finds one at a time.
 //!
 //! The request runs on a separate connection whose file answers each miss with a placeholder. The
-//! only thing that leaves that connection is `PredictedMisses`, which holds page numbers and no contents.
+//! only thing that leaves that connection is `PredictedMisses`, which holds page numbers, and for
+//! a predicted statement rows that lead only to further predictions.
 
 use std::{sync::Arc, time::Instant};
 
@@ -32,6 +33,8 @@ pub struct Workload {
     pub stored_sql: StoredSql,
     pub intent: Intent,
     pub profile: ClientProfile,
+    /// How many result rows a pass returns, from which further statements are predicted.
+    pub(crate) predicted_row_count: usize,
 }
 
 impl Workload {
@@ -46,6 +49,7 @@ impl Workload {
             requests,
             profile,
             stored_sql,
+            predicted_row_count: 0,
         }
     }
 }
@@ -168,7 +172,7 @@ impl RunAhead {
             let connection = open_connection(file.clone()).ok()?;
             Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()
         });
-        let mut pass_count = 0;
+        let (mut pass_count, mut rows) = (0, Vec::new());
         if let Some(session) = &mut session {
             let copies_rows = workload.intent != Intent::ReadOnly && has_triggers(session);
             file.lock().trace.sketches = SketchReader::new(&self.volume, workload);
@@ -176,7 +180,12 @@ impl RunAhead {
                 file.lock().trace.copies_rows = copies_rows;
                 let shared_file = file.clone();
                 let should_stop = Arc::new(move || shared_file.lock().trace.take_step());
-                session.speculate(&workload.requests, &workload.stored_sql, should_stop);
+                rows = session.speculate(
+                    &workload.requests,
+                    &workload.stored_sql,
+                    should_stop,
+                    workload.predicted_row_count,
+                );
                 pass_count += 1;
                 let trace = &mut file.lock().trace;
                 if pass_count == MAX_PASS_COUNT
@@ -190,7 +199,10 @@ impl RunAhead {
                 trace.sketches = sketches;
             }
         }
-        let misses = std::mem::take(&mut file.lock().trace).misses;
+        let misses = PredictedMisses {
+            rows,
+            ..std::mem::take(&mut file.lock().trace).misses
+        };
         let session = session.and_then(|mut session| session.reset().then_some(session));
         tracing::trace!(
             tenant = %self.volume.get_tenant(),

@@ -89,6 +89,8 @@ pub(crate) struct PredictedMisses {
     pub scan: Option<FoundScan>,
     pub is_over_miss_budget: bool,
     pub is_over_step_budget: bool,
+    /// The first `Workload::predicted_row_count` rows. They may come from placeholders.
+    pub rows: Vec<Vec<pagefill_hrana::Value>>,
 }
 
 impl PredictedMisses {

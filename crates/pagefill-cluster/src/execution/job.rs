@@ -136,6 +136,7 @@ impl Job {
         let may_yield = write_guard.is_some()
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
+        let observation = database.predictor.observe_request(&self.workload);
         let mut run_count = 0;
         let (mut connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
@@ -165,6 +166,9 @@ impl Job {
             database.release_connection(connection);
             *write_guard = execution.write_guard;
             if self.may_abort {
+                if execution.inline_abort.is_none() {
+                    database.predictor.observe_abort(&self.workload);
+                }
                 return Ok(Outcome {
                     is_aborted: true,
                     inline_abort: execution.inline_abort,
@@ -201,6 +205,7 @@ impl Job {
         if let Some((owner, name)) = self.owner.filter(|_| has_changes) {
             name.submit_changes(&owner, execution.changes, Some(&body));
         }
+        (database.predictor).observe_response(observation, &body, execution.misses.wait_count > 0);
 
         let stream = match stream_id {
             Some(stream_id) => Some((stream_id, connection)),

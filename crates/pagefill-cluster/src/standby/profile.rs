@@ -39,6 +39,8 @@ const STORED_BATCH_BYTES: usize = 16 << 20;
 #[derive(Serialize, Deserialize)]
 struct Profile {
     pages: PageProfile,
+    /// The result of `Predictor::encode_profile`.
+    statements: Bytes,
 }
 
 impl Envelope for Profile {
@@ -61,6 +63,7 @@ impl Replica {
 
     fn adopt_profile(&self, profile: Profile) {
         self.volume.adopt_page_profile(profile.pages);
+        self.database.predictor.adopt_profile(&profile.statements);
         self.get_profile_state().selection_changed.notify_one();
     }
 
@@ -138,6 +141,7 @@ impl ProfileSender {
         let is_due = has_failed
             || (self.last_profile.as_ref()).is_none_or(|(last_target, _)| *last_target != target)
             || volume.is_page_profile_stale()
+            || replica.database.predictor.is_profile_stale()
             || (age >= MAX_PROFILE_INTERVAL && volume.has_new_page_reads());
         if !is_due {
             return;
@@ -168,7 +172,8 @@ async fn send_profile(
         let replica = replica.clone();
         move || {
             let pages = replica.volume.update_page_profile();
-            Profile { pages }.encode()
+            let statements = replica.database.predictor.encode_profile().into();
+            Profile { pages, statements }.encode()
         }
     };
     let contents = run_blocking(encode_profile).await;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pagefill_cluster::{Node, Operation, TenantStatus, VersionRange};
+use pagefill_format::TenantName;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -228,6 +229,59 @@ async fn cache_percent_is_refused_while_a_server_could_not_read_it() {
     let change = (new.tenants).set_standby_cache_percent(&tenant, "25".parse().unwrap());
     let error = change.await.unwrap_err();
     assert!(error.message.contains("upgrade every server"), "{error}");
+}
+
+/// Reads a row and then ten others, each by a statement of its own that has its key from the first.
+async fn read_related_rows(node: &Node, tenant: &TenantName, id: u32) {
+    let related_ids = (1..=10).map(|index| id + 700 * index);
+    let columns = Vec::from_iter((1..=10).map(|index| format!("id + 700 * {index}")));
+    let sql = format!("SELECT {} FROM item WHERE id = {id}", columns.join(", "));
+    execute_sql(node, tenant, &sql).await.unwrap();
+    for id in related_ids {
+        let sql = format!("SELECT 'row-' || id, length(body) FROM item WHERE id = {id}");
+        let response = execute_sql(node, tenant, &sql).await.unwrap();
+        assert!(response.contains(&format!("row-{id}")), "{response}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequence_is_predicted_after_a_restart_of_every_server_and_a_failover() {
+    const GET_LATENCY: Duration = Duration::from_millis(200);
+    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
+    let start_nodes = async || {
+        let mut nodes = BTreeMap::new();
+        for id in ["0", "1", "2"] {
+            let path = directory.path().join(id);
+            let node = network.start_process(&path, id, id, VersionRange::default());
+            nodes.insert(id.to_owned(), node.await.unwrap());
+        }
+        nodes
+    };
+    let (nodes, tenant) = (start_nodes().await, "app".parse().unwrap());
+    nodes["0"].tenants.create_tenant(&tenant).await.unwrap();
+    for sql in LARGE_SCHEMA {
+        execute_sql(&nodes["0"], &tenant, sql).await.unwrap();
+    }
+    read_related_rows(&nodes["0"], &tenant, 100).await;
+    sleep(4 * SETTLING_TIME).await;
+    futures::future::join_all(nodes.values().map(Node::shut_down)).await;
+    drop(nodes);
+    sleep(SETTLING_TIME).await;
+
+    let nodes = start_nodes().await;
+    execute_sql(&nodes["0"], &tenant, "SELECT 1").await.unwrap();
+    sleep(Duration::from_secs(200)).await;
+    let status = nodes["0"].status.get_tenant_status(&tenant).await.unwrap();
+    let standby = status.standby.unwrap();
+    network.stores.lock()[&standby].config_mut(|config| config.wait_get_per_call = GET_LATENCY);
+    (network.unresponsive_ids.lock()).insert(status.owner.unwrap());
+    let started_at = Instant::now();
+    read_related_rows(&nodes[&standby], &tenant, 2345).await;
+    let elapsed = started_at.elapsed();
+    assert!(
+        (GET_LATENCY..4 * GET_LATENCY).contains(&elapsed),
+        "{elapsed:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

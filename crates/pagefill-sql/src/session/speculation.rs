@@ -2,22 +2,53 @@
 
 use std::sync::Arc;
 
-use pagefill_hrana::StreamRequest;
+use pagefill_hrana::{Col, Error, StreamRequest, Value};
 
 use super::Session;
+use crate::executor::{ResultRow, RowSink};
 use crate::lexer::StatementKind;
 use crate::{Access, StoredSql};
+
+const MAX_SAMPLE_BYTES: u64 = 1 << 20;
+
+/// The first rows of a result.
+struct RowSample {
+    rows: Vec<Vec<Value>>,
+    max_row_count: usize,
+    byte_count: u64,
+}
+
+impl RowSink for RowSample {
+    fn set_columns(&mut self, _: Vec<Col>) {}
+
+    fn add_row(&mut self, row: ResultRow<'_>) -> Result<(), Error> {
+        if self.rows.len() < self.max_row_count && self.byte_count < MAX_SAMPLE_BYTES {
+            let (values, byte_count) = row.copy_values()?;
+            self.byte_count += byte_count;
+            self.rows.push(values);
+        }
+        Ok(())
+    }
+}
 
 impl Session {
     /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
     /// need. Ignores batch conditions and errors, skips every other kind of statement, and rolls
     /// back. The connection's page and schema caches keep what the VFS returned.
+    ///
+    /// Returns up to `max_row_count` rows, which are only as true as those pages.
     pub fn speculate(
         &mut self,
         requests: &[StreamRequest],
         stored: &StoredSql,
         should_stop: Arc<dyn Fn() -> bool + Send + Sync>,
-    ) {
+        max_row_count: usize,
+    ) -> Vec<Vec<Value>> {
+        let mut sample = RowSample {
+            rows: Vec::new(),
+            max_row_count,
+            byte_count: 0,
+        };
         let counters = self.get_counters();
         let executor = &mut self.executor;
         executor.access = Access::ReadWrite;
@@ -41,7 +72,8 @@ impl Session {
                     }
                     _ => continue,
                 }
-                let _ = executor.execute_statement(statement, stmt, None);
+                let sink = (max_row_count > 0).then_some(&mut sample as &mut dyn RowSink);
+                let _ = executor.execute_statement(statement, stmt, sink);
             }
         });
         if has_written && !executor.connection.is_autocommit() && !should_stop() {
@@ -58,5 +90,6 @@ impl Session {
         sandbox.is_connection_modified |= !is_restored;
         drop(sandbox);
         self.set_counters(counters);
+        sample.rows
     }
 }

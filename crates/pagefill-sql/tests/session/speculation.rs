@@ -41,7 +41,7 @@ fn speculation_runs_every_statement_and_leaves_no_effect() {
             sql_id: Some(1),
         }),
     ];
-    session.speculate(&requests, &stored_sql, Arc::new(|| false));
+    session.speculate(&requests, &stored_sql, Arc::new(|| false), 0);
 
     assert_eq!(*observed.lock(), [3, 0]);
     assert_eq!(
@@ -77,6 +77,7 @@ fn speculation_stops_on_request() {
         ],
         &StoredSql::default(),
         should_stop,
+        0,
     );
     assert_eq!(query_text(&mut session, "SELECT count(*) FROM t"), "2");
 }

@@ -3,6 +3,7 @@
 mod first_round;
 mod gated_store;
 mod limits;
+mod prediction;
 mod sketches;
 mod writers;
 
