@@ -238,7 +238,6 @@ impl Predictor {
             Arc::new(self.create_workload(&prediction)?),
             &self.run_ahead.volume,
         );
-        metrics::counter!("pagefill_predicted_statements_total").increment(1);
         self.start_successors(&prediction, Rows::new(), depth);
         for _ in 0..MAX_ROUND_COUNT {
             let permit = self.pass_permits.acquire().await;
