@@ -76,8 +76,12 @@ impl AdminClient {
     }
 
     pub async fn set_durability(&self, tenant: &str, durability: &str) -> Result<()> {
+        (self.update_tenant(tenant, serde_json::json!({"durability": durability}))).await
+    }
+
+    /// Changes the settings that `body` names.
+    pub async fn update_tenant(&self, tenant: &str, body: serde_json::Value) -> Result<()> {
         let request = self.http.patch(self.format_tenant_url(tenant));
-        let body = serde_json::json!({"durability": durability});
         send_request(request.json(&body)).await.map(drop)
     }
 

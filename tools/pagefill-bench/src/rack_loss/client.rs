@@ -151,6 +151,13 @@ impl LoadClient {
                 .open_tenant(&tenant.name, true, tenant.durability)
         };
         self.servers.run_for_each(tenants(), open).await?;
+        if let Some(percent) = self.options.standby_cache_percent {
+            let updates = self.servers.run_for_each(tenants(), |tenant| {
+                let body = serde_json::json!({"standby_cache_percent": percent});
+                (self.servers.select_admin()).update_tenant(&tenant.name, body)
+            });
+            updates.await?;
+        }
         tracing::info!("opened the tenants");
         Ok(())
     }

@@ -55,6 +55,9 @@ pub struct LoadOptions {
     /// The histories end where they are after this time, which the report then shows
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     pub history_timeout: Duration,
+    /// Every tenant's `standby_cache_percent` [default: the server's]
+    #[arg(long)]
+    pub standby_cache_percent: Option<u8>,
     /// Give the lost tenants these first requests in turn, instead of the mix
     #[arg(long, value_delimiter = ',')]
     pub first_requests: Vec<Class>,
