@@ -50,7 +50,7 @@ pub(crate) struct HotSet {
 impl HotSet {
     pub fn set_capacity(&mut self, capacity: u64) {
         self.capacity = capacity;
-        self.recent_capacity = capacity - self.get_selected_pages().map_or(0, RoaringBitmap::len);
+        self.recent_capacity = capacity - self.profile.selection.count_pages(capacity);
         let max_older_length = self.recent_capacity.saturating_sub(self.current_length);
         let mut length = 0;
         self.older.retain(|pages| {
@@ -65,9 +65,8 @@ impl HotSet {
         }
     }
 
-    /// Returns `None` if the selection was made for a larger budget than this server knows.
-    pub fn get_selected_pages(&self) -> Option<&RoaringBitmap> {
-        Some(&self.profile.selection.pages).filter(|pages| pages.len() <= self.capacity)
+    pub fn list_selected_groups(&self) -> Vec<RoaringBitmap> {
+        self.profile.selection.list_groups(self.capacity)
     }
 
     pub fn set_selection(&mut self, selection: Selection) {
@@ -169,9 +168,7 @@ impl HotSet {
     }
 
     pub fn list_pages(&self) -> RoaringBitmap {
-        (self.older.iter().chain([&self.current]))
-            .chain(self.get_selected_pages())
-            .union()
+        self.list_recent_pages() | self.list_selected_groups().union()
     }
 
     pub fn list_recent_pages(&self) -> RoaringBitmap {

@@ -4,7 +4,7 @@
 //! `journal/standby-selection.md`.
 
 use pagefill_format::{PageNumber, TreeSampler};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
 use crate::page_frequencies::PageFrequencies;
@@ -78,9 +78,36 @@ enum Candidate<'a> {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
-    pub pages: RoaringBitmap,
-    /// The roots of the trees whose leaves are all in `pages`.
+    /// Disjoint, in descending order of their expected reads for each page.
+    groups: Vec<RoaringBitmap>,
+    /// The roots of the trees whose leaves are all selected.
     roots: RoaringBitmap,
+}
+
+/// Returns how many of `capacity` pages may be selected. Recent pages are reused more often than
+/// their counts show, so they always have the rest.
+fn get_max_selected_count(capacity: u64) -> u64 {
+    capacity - capacity / 4
+}
+
+impl Selection {
+    /// Returns the groups as far as they fit. A standby can have less room than its owner assumed.
+    pub fn list_groups(&self, capacity: u64) -> Vec<RoaringBitmap> {
+        let mut room = get_max_selected_count(capacity);
+        let take_room = |pages: &RoaringBitmap| {
+            let mut pages = (room > 0).then(|| pages.clone())?;
+            pages.remove_biggest(pages.len().saturating_sub(room));
+            room -= pages.len();
+            Some(pages)
+        };
+        self.groups.iter().map_while(take_room).collect()
+    }
+
+    /// Returns the number of pages in `list_groups`.
+    pub fn count_pages(&self, capacity: u64) -> u64 {
+        (self.groups.iter().map(RoaringBitmap::len).sum::<u64>())
+            .min(get_max_selected_count(capacity))
+    }
 }
 
 pub(crate) struct SelectionInput<'a> {
@@ -130,30 +157,38 @@ impl SelectionInput<'_> {
 
     /// `list_leaves` returns all leaves of the tree with a given root.
     pub fn select_pages(&self, list_leaves: impl Fn(PageNumber) -> RoaringBitmap) -> Selection {
-        let mut selection = Selection::default();
-        // Recent pages are reused more often than their counts show, so they always have a part.
-        let mut recent_page_count = self.capacity / 4;
+        let (mut selection, mut selected_pages) = (Selection::default(), RoaringBitmap::new());
+        let previous_pages = self.previous.groups.iter().union();
+        let mut room = get_max_selected_count(self.capacity);
+        let min_recent_count = self.capacity - room;
         for (_, candidate) in self.rank_candidates() {
-            let room = self.capacity - recent_page_count - selection.pages.len();
-            match candidate {
+            let group = match candidate {
                 Candidate::Level(pages) => {
-                    let pages = pages - &selection.pages;
-                    let (kept, new) = (&pages & &self.previous.pages, pages - &self.previous.pages);
-                    (selection.pages).extend(kept.iter().chain(&new).take(room as usize));
+                    let pages = pages - &selected_pages;
+                    let (kept, new) = (&pages & &previous_pages, pages - &previous_pages);
+                    kept.iter().chain(&new).take(room as usize).collect()
                 }
                 Candidate::SingleReads(page_count) => {
-                    recent_page_count += page_count.saturating_sub(recent_page_count).min(room)
+                    room = room.saturating_sub(page_count.saturating_sub(min_recent_count));
+                    continue;
                 }
                 // The count is an estimate, and includes leaves that need no room.
                 Candidate::Tree(tree) if tree.other_leaf_count <= 2 * room => {
-                    let leaves = list_leaves(tree.usage.root) - self.skeleton_pages;
-                    if leaves.difference_len(&selection.pages) <= room {
-                        selection.pages |= leaves;
-                        selection.roots.insert(tree.usage.root);
+                    let leaves =
+                        list_leaves(tree.usage.root) - self.skeleton_pages - &selected_pages;
+                    if leaves.len() > room {
+                        continue;
                     }
+                    selection.roots.insert(tree.usage.root);
+                    leaves
                 }
-                Candidate::Tree(_) => {}
-            }
+                Candidate::Tree(_) => continue,
+            };
+            room -= group.len();
+            selected_pages |= &group;
+            selection
+                .groups
+                .extend((!group.is_empty()).then_some(group));
         }
         selection
     }

@@ -93,16 +93,9 @@ impl Volume {
         })
     }
 
-    /// Returns the selected pages that are absent, in batches of `batch_bytes`, the most frequent first.
+    /// Returns the selected pages that are absent, in batches of `batch_bytes`, the most useful first.
     pub fn list_absent_selected_pages(&self, batch_bytes: usize) -> Vec<RoaringBitmap> {
-        let mut other_pages =
-            (self.hot_set.lock().get_selected_pages().cloned()).unwrap_or_default();
-        let mut groups = self.list_used_pages();
-        for group in &mut groups {
-            *group &= &other_pages;
-            other_pages -= &*group;
-        }
-        let groups = groups.into_iter().chain([other_pages]);
+        let groups = self.hot_set.lock().list_selected_groups().into_iter();
         let pages = Vec::from_iter(groups.flat_map(|pages| self.iter_absent_pages(pages)));
         let batches = pages.chunks(batch_bytes.div_ceil(self.page_size.get()));
         batches.map(RoaringBitmap::from_iter).collect()

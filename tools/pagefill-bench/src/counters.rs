@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use crate::operations::Servers;
 
 /// Values by series: the metric's name followed by its labels.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Counters(BTreeMap<String, f64>);
 
 impl Counters {

@@ -64,15 +64,15 @@ impl PredictionBudget {
         is_new
     }
 
-    /// Records that a client has sent the statement, and returns the bytes that were read for it.
-    pub fn confirm_statement(&mut self, statement_hash: u64) -> u64 {
+    /// Records that a client has sent the statement, and refunds the bytes that were read for it.
+    pub fn confirm_statement(&mut self, statement_hash: u64) {
         self.add_statement(statement_hash);
         let refund_bytes = self.statements.get_mut(&statement_hash).map_or(0, |entry| {
             entry.is_confirmed = true;
             std::mem::take(&mut entry.charged_bytes)
         });
         self.refill_balance(refund_bytes);
-        refund_bytes
+        metrics::counter!("pagefill_prediction_used_bytes_total").increment(refund_bytes);
     }
 
     /// Returns whether a prediction may read `byte_count` more bytes.
@@ -83,6 +83,7 @@ impl PredictionBudget {
             Some(entry) if byte_count as f64 <= self.balance_bytes => {
                 self.balance_bytes -= byte_count as f64;
                 entry.charged_bytes += byte_count;
+                metrics::counter!("pagefill_prediction_read_bytes_total").increment(byte_count);
                 true
             }
             _ => false,

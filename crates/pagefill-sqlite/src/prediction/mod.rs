@@ -18,7 +18,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use pagefill_hrana::{StreamRequest, lexer::StatementKind};
+use pagefill_hrana::{StreamRequest, Value, lexer::StatementKind};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
 
@@ -164,13 +164,30 @@ impl Predictor {
             let output = is_predicting.then_some(&mut predictions);
             (state.window).link_statement(&mut state.profile, &mut statement, output);
             if is_predicting {
-                let byte_count = state.budget.confirm_statement(statement.hash);
-                metrics::counter!("pagefill_prediction_used_bytes_total").increment(byte_count);
                 let Statement {
                     shape_id,
                     sequence_count,
                     ..
                 } = statement;
+                // Its sketches show its rows, and so its successors, a round trip before its result does.
+                if state
+                    .profile
+                    .iter_likely_rules(shape_id, sequence_count)
+                    .next()
+                    .is_some()
+                {
+                    let arguments = statement.arguments.clone();
+                    self.start_predictions(
+                        state,
+                        vec![Prediction {
+                            shape_id,
+                            arguments,
+                            sequence_count,
+                        }],
+                        0,
+                    );
+                }
+                state.budget.confirm_statement(statement.hash);
                 predictions.extend((state.profile).predict_successors(
                     shape_id,
                     &statement.arguments,
@@ -249,6 +266,13 @@ impl Predictor {
                 self.start_successors(&prediction, std::mem::take(&mut misses.rows), depth);
                 break;
             }
+            if !misses.may_have_dependents() {
+                // A sketch has the true integer keys of its rows, but only a part of a long string.
+                let values = misses.rows.iter_mut().flatten();
+                (values.filter(|value| !matches!(value, Value::Integer { .. })))
+                    .for_each(|value| *value = Value::Null);
+                self.start_successors(&prediction, std::mem::take(&mut misses.rows), depth);
+            }
             pages.extend(misses.siblings.values().flatten());
             pages.retain(|page| !volume.is_being_read(*page));
             let (hash, byte_count) = (
@@ -256,7 +280,6 @@ impl Predictor {
                 volume.page_size.to_byte_count(pages.len() as u64),
             );
             (self.state.lock().budget.charge_statement(hash, byte_count)).then_some(())?;
-            metrics::counter!("pagefill_prediction_read_bytes_total").increment(byte_count);
             self.hit_count.store(0, Relaxed);
             self.run_ahead
                 .fetch_round(None, misses)

@@ -271,7 +271,8 @@ impl LoadClient {
         }
         let (survivors, start) = (self.exclude_racks(&loss.down_racks), loss.interval.start);
         sleep_until(start - SECOND / 2).await;
-        let mut previous = Counters::fetch_counters(&survivors).await?;
+        let first = Counters::fetch_counters(&survivors).await?;
+        let mut previous = first.clone();
         for (period, second) in [("until second 1", 1), ("in second 1", 2)] {
             sleep_until((start + second * SECOND).min(loss.interval.end)).await;
             let current = Counters::fetch_counters(&survivors).await?;
@@ -287,6 +288,25 @@ impl LoadClient {
                 add_increase("hedges", "pagefill_store_duplicates_total", 1.0);
             }
             previous = current;
+        }
+        sleep_until(loss.interval.end).await;
+        let last = Counters::fetch_counters(&survivors).await?;
+        for (name, metric) in [
+            (
+                "MB sent to standbys",
+                "pagefill_working_set_sent_bytes_total",
+            ),
+            (
+                "MB of pages that predictions read",
+                "pagefill_prediction_read_bytes_total",
+            ),
+            (
+                "MB of those that clients used",
+                "pagefill_prediction_used_bytes_total",
+            ),
+        ] {
+            let byte_count = last.compute_increase(&first, metric, "");
+            report.add_value(&format!("outage, {name}"), byte_count / 1e6);
         }
         Ok(report)
     }
