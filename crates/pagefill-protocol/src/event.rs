@@ -95,6 +95,8 @@ pub struct Now {
     /// Whether this server asked the bucket for its revocations less than `BUCKET_LEASE` ago, and
     /// has passed each of them to `Event::Revoked`.
     pub has_bucket_lease: bool,
+    /// The recent mean time of a call to any peer, which grows with load. It affects only speed.
+    pub peer_round_trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -20,9 +20,16 @@ const SHIPPING_DELAY: Duration = Duration::from_millis(9500);
 const MAX_BATCH_BYTES: u64 = 4 << 20;
 /// Entries go to the bucket once some member has persisted none for this long.
 const PERSISTENCE_TIMEOUT: Duration = Duration::from_millis(20);
+/// That timeout and the next delay grow by this many mean round trips. Queueing on busy servers is no
+/// stall, and a record for each entry would add to their load.
+const ROUND_TRIP_ALLOWANCE: u32 = 4;
 /// A peer that no `Append` has told is told after this that an entry is durable, or stored.
 const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(5);
 const STORED_NOTICE_DELAY: Duration = Duration::from_secs(1);
+
+fn add_allowance<P>(duration: Duration, step: &Step<P>) -> Duration {
+    duration + ROUND_TRIP_ALLOWANCE * step.now.peer_round_trip
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Call {
@@ -232,7 +239,12 @@ impl Owner {
             self.persistence = (persisted_count, None);
         }
         self.durable_count < member.entry_count && {
-            let deadline = (self.persistence.1).get_or_insert(step.now.time + PERSISTENCE_TIMEOUT);
+            let has_failed_link = self.links.iter().any(|link| link.retry_at.is_some());
+            let timeout = match has_failed_link {
+                true => PERSISTENCE_TIMEOUT,
+                false => add_allowance(PERSISTENCE_TIMEOUT, step),
+            };
+            let deadline = (self.persistence.1).get_or_insert(step.now.time + timeout);
             step.is_due(*deadline)
         }
     }
@@ -297,7 +309,7 @@ impl Owner {
             let is_poll_due = is_polling && step.is_due(link.poll_at);
             let mut is_notice_due = || {
                 let delay = match self.group.is_replicated && link.progress.1 < progress.1 {
-                    true => DURABLE_NOTICE_DELAY,
+                    true => add_allowance(DURABLE_NOTICE_DELAY, step),
                     false => STORED_NOTICE_DELAY,
                 };
                 let deadline = step.now.time + delay;

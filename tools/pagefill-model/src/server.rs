@@ -123,6 +123,7 @@ impl World {
         let mut now = Now {
             time,
             has_bucket_lease,
+            peer_round_trip: Duration::ZERO,
         };
         if let Some(bug) = self.planted_bug {
             bug.alter_input(&mut event, &mut now);

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagefill_format::{NodeIdentity, RequestId, TenantName, envelope::serialize_value};
+use pagefill_protocol::MemberId;
 use pagefill_storage::TenantSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    message::{Reply, Request, TenantRequest},
+    message::{GroupReply, GroupRequest, Reply, Request, TenantRequest},
     placement::Load,
     transport::{CallError, tls::KeyId},
 };
@@ -51,6 +52,8 @@ pub(crate) enum Message {
     },
     /// `Response::Done` says that the receiver is fast and has room for a slow server's tenants.
     CheckSpeed,
+    /// The requests of one member for several tenants. Version 3 lacks it.
+    GroupBatch(MemberId, Vec<(TenantName, GroupRequest)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +69,8 @@ pub(crate) enum Response {
     Keys(Vec<KeyId>),
     TenantSizes(Vec<(TenantName, TenantSize)>),
     Challenge(u64),
+    /// `None` for a request that failed.
+    GroupBatch(Vec<Option<GroupReply>>),
 }
 
 impl Message {

@@ -201,6 +201,9 @@ impl Node {
 
     async fn handle_command(&self, message: Message) -> Response {
         match message {
+            Message::GroupBatch(sender, requests) => {
+                self.replication.answer_batch(sender, requests).await
+            }
             Message::ListKeys => Response::Keys(self.keys.list_key_ids()),
             Message::ReloadKeys => match self.keys.reload_keys().await {
                 Ok(()) => Response::Keys(self.keys.list_key_ids()),

@@ -4,6 +4,7 @@
 //! role run under the driver's lock, in order. Calls, timers and the bucket are tasks.
 
 mod actions;
+pub(super) mod timers;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -77,7 +78,7 @@ struct State {
     /// The newest notice of an owner, and the newest commit that this member has accepted from one.
     commit_notice: Option<CommitNotice>,
     announced_commit: (Epoch, Txid),
-    timer: Option<Duration>,
+    timer: Option<timers::TimerKey>,
 }
 
 impl State {
@@ -100,14 +101,12 @@ impl State {
         }
     }
 
-    fn find_member(&self, id: MemberId) -> NodeIdentity {
+    fn find_member(&self, id: MemberId) -> &NodeIdentity {
         let member = self
             .members
             .iter()
             .find(|member| member.incarnation == id.0);
-        member
-            .expect("the machine calls only servers that its head names")
-            .clone()
+        member.expect("the machine calls only servers that its head names")
     }
 
     fn find_seal(&self, nonce: u64) -> Seal {

@@ -1,5 +1,6 @@
 //! The tenants that this server has open, and the groups that make their commits durable.
 
+mod append_batches;
 pub(crate) mod commit;
 mod commit_notice;
 pub(crate) mod follower_state;
@@ -32,7 +33,11 @@ use crate::{
     peers::Peers,
     process::Process,
     replication::{
-        group::GroupDriver, owner::Owner, replica::Replica, replica_table::ReplicaTable,
+        append_batches::AppendBatches,
+        group::{GroupDriver, timers::Timers},
+        owner::Owner,
+        replica::Replica,
+        replica_table::ReplicaTable,
         wal::WriteAheadLog,
     },
     routing::{Router, routes::RouteTable},
@@ -65,4 +70,8 @@ pub(crate) struct Replication {
     pub wal: WriteAheadLog,
     #[new(default)]
     drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
+    #[new(default)]
+    timers: Timers,
+    #[new(default)]
+    append_batches: AppendBatches,
 }

@@ -9,7 +9,6 @@ use pagefill_runtime::RetryPolicy;
 use pagefill_storage::{Layer, Log, LogHead, Notice, TenantBucket};
 use pagefill_store::Priority;
 use pagefill_volume::DecodedChanges;
-use tokio::time::{Instant, sleep_until};
 
 use crate::{
     error::ErrorKind,
@@ -17,6 +16,7 @@ use crate::{
     peers::failure_detector::FAILURE_TIMEOUT,
     replication::{
         Replication,
+        append_batches::MemberCall,
         group::{ConfirmationError, GroupDriver, State},
         replica::Replica,
     },
@@ -26,7 +26,7 @@ const REVOCATION_RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::fro
 
 impl Replication {
     /// Sends `request` to `member`. If it is a fence and `member` has restarted, asks for its log instead.
-    async fn call_member(
+    pub(crate) async fn call_member(
         self: Arc<Self>,
         tenant: TenantName,
         member: NodeIdentity,
@@ -88,6 +88,7 @@ impl Replication {
             // Read first, so that a pause in between cannot make an expired lease look live.
             time: self.process.started_at.elapsed(),
             has_bucket_lease: self.process.bucket_lease.is_live(),
+            peer_round_trip: self.append_batches.get_round_trip(),
         }
     }
 
@@ -199,13 +200,7 @@ impl GroupDriver {
     ) {
         let driver = self.clone();
         match action {
-            Action::WakeAt(time) if state.timer.is_some_and(|timer| timer <= time) => {}
-            Action::WakeAt(time) => {
-                state.timer = Some(time);
-                replication
-                    .process
-                    .spawn(driver.run_timer(time, replication.process.started_at + time));
-            }
+            Action::WakeAt(time) => replication.set_timer(self, &mut state.timer, time),
             Action::Call {
                 token,
                 request: GroupRequest::Query { epoch, .. },
@@ -221,15 +216,12 @@ impl GroupDriver {
                 member,
                 request,
             } => {
-                let call = replication.clone().call_member(
-                    self.tenant.clone(),
-                    state.find_member(member),
+                let call = MemberCall {
+                    driver,
+                    token,
                     request,
-                );
-                replication.process.spawn(async move {
-                    let reply = call.await;
-                    driver.handle_event(Event::Reply { token, reply });
-                });
+                };
+                replication.start_call(state.find_member(member), call)
             }
             Action::Reply { token, reply } => {
                 _ = state
@@ -359,14 +351,6 @@ impl GroupDriver {
                 state.answer_readers(round, &Ok(replica.volume.get_generation()))
             }
             action => unreachable!("{action:?} needs no replica"),
-        }
-    }
-
-    async fn run_timer(self: Arc<Self>, time: Duration, deadline: Instant) {
-        sleep_until(deadline).await;
-        let mut state = self.state.lock();
-        if state.timer.take_if(|timer| *timer == time).is_some() {
-            self.step(&mut state, Event::Tick, None);
         }
     }
 }
