@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::{
     Volume, VolumeError,
+    checksums::KnownChecksums,
     disk_task::CHECKPOINT_INTERVAL,
     state::{Checkpoint, State},
 };
@@ -43,10 +44,11 @@ impl Volume {
         &self,
         page_count: u32,
         pages: &[(PageNumber, Bytes)],
+        checksums: &KnownChecksums,
     ) -> Result<(), VolumeError> {
         let result = self.file.resize(page_count);
         let write_chunk = |chunk| {
-            self.file.write_pages(chunk)?;
+            self.file.write_pages(chunk, checksums)?;
             self.write_progress.notify_waiters();
             Ok(())
         };
@@ -78,7 +80,10 @@ impl Volume {
             && self.file.read_page(page_number, &mut page)
         {
             // The file lock excludes other writes, so no byte of the file changes.
-            self.record_disk_result(self.file.write_pages(&[(page_number, page.into())]))?;
+            self.record_disk_result(
+                self.file
+                    .write_pages(&[(page_number, page.into())], &KnownChecksums::default()),
+            )?;
             *self.disk_error.lock() = None;
             self.sync_due.notify_one();
         }
@@ -120,8 +125,9 @@ impl Volume {
             return Ok(());
         };
         let pages = checkpoint.list_pages();
-        let result =
-            (self.prepare_file()).and_then(|()| self.write_pages(checkpoint.page_count, &pages));
+        let result = (self.prepare_file()).and_then(|()| {
+            self.write_pages(checkpoint.page_count, &pages, &KnownChecksums::default())
+        });
         self.finish_checkpoint(&checkpoint, pages, result.is_ok());
         result.or_else(|error| self.prepare_file().and(Err(error)))
     }
@@ -176,6 +182,7 @@ impl Volume {
     /// lock that a checkpoint holds, which unstages the pages that it writes and makes them present.
     fn write_base_pages(
         &self,
+        checksums: &KnownChecksums,
         select_pages: impl FnOnce(&State) -> Vec<(PageNumber, Bytes)>,
     ) -> Result<Vec<(PageNumber, Bytes)>, VolumeError> {
         let file = self.lock_file()?;
@@ -186,7 +193,7 @@ impl Volume {
         if pages.is_empty() {
             return Ok(pages);
         }
-        let result = self.write_pages(page_count, &pages);
+        let result = self.write_pages(page_count, &pages, checksums);
         let page_numbers = pages.iter().map(|(page_number, _)| *page_number).collect();
 
         let mut state = self.state.write();
@@ -205,7 +212,7 @@ impl Volume {
     pub(crate) fn flush_staged_pages(&self) -> Result<(), VolumeError> {
         let mut next_page_number = 0;
         loop {
-            let pages = self.write_base_pages(|state| {
+            let pages = self.write_base_pages(&KnownChecksums::default(), |state| {
                 let staged = state.staged.iter_from(next_page_number);
                 Vec::from_iter(
                     (staged.take(PAGES_PER_FLUSH)).map(|(number, page)| (number, page.clone())),
@@ -224,7 +231,8 @@ impl Volume {
         layer_id: LayerId,
         mut pages: Vec<(PageNumber, Bytes)>,
     ) -> Result<(), VolumeError> {
-        let pages = self.write_base_pages(|state| {
+        let checksums = KnownChecksums::compute_checksums(&pages);
+        let pages = self.write_base_pages(&checksums, |state| {
             pages.retain(|(page_number, _)| state.accepts_page(layer_id, *page_number));
             pages
         })?;

@@ -16,6 +16,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use bytes::Bytes;
 use pagefill_format::{PageNumber, compute_checksum};
 use parking_lot::{Mutex, RwLock};
 
@@ -42,6 +43,25 @@ static VERIFIED_BLOCKS: [BlockSlot; 4096] = [const { Mutex::new(None) }; _];
 /// Returns the checksum of a page or the digest of a block. Neither is ever 0.
 pub(crate) fn compute_nonzero_checksum(bytes: &[u8]) -> u32 {
     compute_checksum(&[bytes]).max(1)
+}
+
+/// Checksums that were computed before the file lock was taken, in ascending order of page number.
+#[derive(Default)]
+pub(crate) struct KnownChecksums(Vec<(PageNumber, u32)>);
+
+impl KnownChecksums {
+    /// `pages` ascend. A write that is given the result must have these contents for these pages.
+    pub fn compute_checksums(pages: &[(PageNumber, Bytes)]) -> Self {
+        let compute_entry = |(number, page): &(_, Bytes)| (*number, compute_nonzero_checksum(page));
+        Self(pages.iter().map(compute_entry).collect())
+    }
+
+    pub fn find_or_compute(&self, page_number: PageNumber, page: &[u8]) -> u32 {
+        match (self.0).binary_search_by_key(&page_number, |(number, _)| *number) {
+            Ok(index) => self.0[index].1,
+            Err(_) => compute_nonzero_checksum(page),
+        }
+    }
 }
 
 /// Returns the index of the page's block, and that of its entry in the block.
@@ -159,11 +179,13 @@ impl Checksums {
             .then(|| first_page_number..=first_page_number + (ENTRIES_PER_BLOCK - 1))
     }
 
-    pub fn set_checksum(&self, page_number: PageNumber, checksum: u32) {
-        let ((block_index, entry_index), mut tables) =
-            (locate_entry(page_number), self.tables.write());
-        let block = (tables.unsynced.entry(block_index)).or_insert_with(|| EMPTY_BLOCK.into());
-        block[entry_index] = checksum.to_le_bytes();
+    pub fn set_checksums(&self, checksums: impl Iterator<Item = (PageNumber, u32)>) {
+        let mut tables = self.tables.write();
+        for (page_number, checksum) in checksums {
+            let (block_index, entry_index) = locate_entry(page_number);
+            let block = (tables.unsynced.entry(block_index)).or_insert_with(|| EMPTY_BLOCK.into());
+            block[entry_index] = checksum.to_le_bytes();
+        }
     }
 
     /// Fixes the checksums that the next `store_blocks` stores. No page may be written meanwhile.

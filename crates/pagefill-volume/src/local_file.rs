@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     cached_read::{is_in_memory, read_cached},
-    checksums::{Checksums, compute_nonzero_checksum},
+    checksums::{Checksums, KnownChecksums, compute_nonzero_checksum},
     file_cache::{FileCache, HandleSlot},
 };
 
@@ -281,13 +281,19 @@ impl LocalFile {
     }
 
     /// `pages` ascend, and lie within the size last given to `resize`.
-    pub fn write_pages(&self, pages: &[(PageNumber, Bytes)]) -> io::Result<()> {
+    pub fn write_pages(
+        &self,
+        pages: &[(PageNumber, Bytes)],
+        known: &KnownChecksums,
+    ) -> io::Result<()> {
         if !pages.is_empty() {
             pagefill_storage::write_pages(&*self.begin_change()?, self.page_size, pages)?;
         }
-        for (page_number, page) in pages {
-            (self.checksums).set_checksum(*page_number, compute_nonzero_checksum(page));
-        }
+        // Collected first, so that readers do not wait for the computation.
+        let checksums = Vec::from_iter(
+            (pages.iter()).map(|(number, page)| (*number, known.find_or_compute(*number, page))),
+        );
+        self.checksums.set_checksums(checksums.into_iter());
         Ok(())
     }
 
