@@ -26,7 +26,7 @@
 
 **Rejected, by reading.** Exempting the lock's holder would let it find a dead router's write absent and repeat it, after which that write would commit too.
 
-**Fix** (`request_lease/challenge.rs`). A router that has waited 20 ms for a reply keeps a `PollChallenge` open on its own connection. An owner or relay whose ping has not succeeded in 3 ms answers it with a new number, and the router's echo confirms it. Peers of version 2 are not polled. If the router cannot reach the owner, and the owner cannot connect to the relay either, only the renewals remain. That is open, and `late_requests.rs` has its `expected_failure_of_bug_237_*`.
+**Fix** (`request_lease/challenge.rs`). A router that has waited 20 ms for a reply keeps a `PollChallenge` open on its own connection. An owner or relay whose ping has not succeeded in 3 ms answers it with a new number, and the router's echo confirms it. Peers of version 2 are not polled. If the router cannot reach the owner, and the owner cannot connect to the relay either, only the renewals remain. A read now [revokes](silent-routers.md) such a write after 48 ms, once, instead of waiting 0.5 s for each renewal (`read_does_not_wait_for_a_renewal_through_a_relay_that_accepts_no_calls`).
 
 **Tests:** `reads_are_prompt_while_a_router_that_accepts_no_calls_has_a_queued_write` and `echo_of_an_earlier_challenge_does_not_confirm_a_dead_router`, each with and without a relay.
 

@@ -3,15 +3,20 @@
 //! [`Machine::step`] turns an [`Event`] into [`Action`]s. The server and the model checker run the
 //! same function. The machine decides what is safe; who takes over, and when, is the caller's choice.
 //! `docs/guarantees.md` states the rules, and each file names those that it keeps.
+//!
+//! The public modules are the machines that decide whether a client's request takes effect.
 
 mod event;
 mod fence;
 pub mod keys;
+pub mod lease;
 mod machine;
 mod member;
 mod message;
+pub mod notices;
 mod owner;
 mod reads;
+pub mod settlement;
 mod succession;
 
 use std::time::Duration;

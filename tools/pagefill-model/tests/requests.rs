@@ -1,7 +1,9 @@
 use std::fmt::Debug;
 
 use clap::ValueEnum;
-use pagefill_model::requests::{Scenario, keys::KeyScenario, search_scenarios};
+use pagefill_model::requests::{
+    Scenario, keys::KeyScenario, search_scenarios, settlement::SettlementScenario,
+};
 
 /// Checks that the model has no violation, and has one with each planted bug.
 fn check_model<S: Scenario, B: ValueEnum + Copy + Debug>(
@@ -20,4 +22,9 @@ fn check_model<S: Scenario, B: ValueEnum + Copy + Debug>(
 #[test]
 fn request_with_a_key_is_applied_once_and_as_reported() {
     check_model(KeyScenario::list_first_states);
+}
+
+#[test]
+fn read_settles_a_write_that_its_client_has_lost() {
+    check_model(SettlementScenario::list_first_states);
 }

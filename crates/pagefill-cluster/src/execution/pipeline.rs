@@ -325,7 +325,10 @@ impl Executor {
         };
         let is_in_stream = pipeline.baton.stream.is_some();
         let forwarded_write = match lease.filter(|_| may_commit) {
-            Some(lease) => match owner.register_write(&self.peers, lease, is_in_stream).await {
+            Some(lease) => match owner
+                .register_write(&self.peers, lease, is_in_stream, job.holds_write_lock())
+                .await
+            {
                 None => return Ok(None),
                 registration => registration,
             },
@@ -335,7 +338,6 @@ impl Executor {
         let confirm_early = OptionFuture::from(is_read_only.then(confirm));
         let run = async { (self.run_with_prefetch(job, pipeline).await, Instant::now()) };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
-        // A revocation ends with the registration.
         let has_lease_ended = lease.is_some_and(|lease| !lease.is_valid());
         drop((writer_guard, forwarded_write));
         let outcome = match outcome {
@@ -343,7 +345,7 @@ impl Executor {
             Err(error) if error.kind == ErrorKind::Unavailable && has_lease_ended => {
                 return Ok(None);
             }
-            // A renewal has restored the lease since it refused the first commit.
+            // A read has revoked the write, or a renewal has restored the lease since it refused the first commit.
             Err(error) if error.cause == Some(ErrorCause::LeaseExpired) => return Ok(None),
             // A writer that was ahead of it in the queue has filled the memory.
             Err(error)

@@ -15,7 +15,7 @@ use crate::{
         Peers,
         request_lease::{
             RequestLease,
-            confirmation::{ForwardedWrites, WriteRegistration},
+            registered_writes::{RegisteredWrites, WriteRegistration},
         },
     },
     replication::owner::{DURABILITY_TIMEOUT, Owner},
@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct Sessions {
     pub writers: WriterQueue,
-    pub forwarded_writes: ForwardedWrites,
+    pub writes: RegisteredWrites,
     pub requests: RequestTable,
     pub keys: Keys,
     pub streams: Streams,
@@ -43,12 +43,10 @@ impl Owner {
 
     /// Returns once no write that lost its router or its lease before this call can commit anything
     /// more, or this owner has stepped down.
-    pub async fn wait_for_abandoned_writes(&self, peers: &Peers) -> Result<(), RequestError> {
-        let writes = &self.get_sessions().forwarded_writes;
-        let revoked_leases = writes
-            .revoke_unconfirmed_leases(peers, &self.stepped_down)
-            .await;
-        let wait = writes.wait_for_abandoned_writer(&revoked_leases);
+    pub async fn wait_for_abandoned_writes(&self, peers: &Arc<Peers>) -> Result<(), RequestError> {
+        let Some(wait) = self.get_sessions().writes.settle_writes(peers) else {
+            return Ok(());
+        };
         let wait = self.stepped_down.run_until_cancelled(wait);
         timeout(DURABILITY_TIMEOUT, wait).await.map(drop).map_err(|_| {
             ErrorKind::Unavailable.with_message(format!(
@@ -57,17 +55,22 @@ impl Owner {
         })
     }
 
-    /// See `ForwardedWrites::register_write`.
+    /// See `RegisteredWrites::register_write`. It also returns `None` once this owner has stepped down.
     pub async fn register_write(
         &self,
-        peers: &Peers,
+        peers: &Arc<Peers>,
         lease: &Arc<RequestLease>,
         is_in_stream: bool,
-    ) -> Option<WriteRegistration<'_>> {
-        let writes = &self.get_sessions().forwarded_writes;
-        writes
-            .register_write(peers, lease, is_in_stream, &self.stepped_down)
-            .await
+        holds_write_lock: bool,
+    ) -> Option<Arc<WriteRegistration>> {
+        let is_blocking_writer = || holds_write_lock && self.write_access.has_waiter();
+        let register = (self.get_sessions().writes).register_write(
+            peers,
+            lease,
+            is_in_stream,
+            is_blocking_writer,
+        );
+        self.stepped_down.run_until_cancelled(register).await?
     }
 
     pub async fn run_stream_expiry(&self) {

@@ -1,7 +1,7 @@
 //! The checks that every write transaction passes, however its SQL reached the connection.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc, OnceLock, Weak,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -9,10 +9,10 @@ use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
 use pagefill_volume::Change;
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorCause, ErrorKind, RequestError},
     execution::keys::RequestName,
     message::grant::Grant,
-    peers::request_lease::RequestLease,
+    peers::request_lease::{RequestLease, registered_writes::WriteRegistration},
     replication::{owner::Owner, replica::Replica},
 };
 
@@ -25,8 +25,8 @@ pub(crate) struct WriteChecks {
     grant: Grant,
     lease: Option<Arc<RequestLease>>,
     has_submitted_changes: AtomicBool,
-    /// Set once `ForwardedWrites::committing_lease` is this request's.
-    has_begun_commit: AtomicBool,
+    /// Set at the request's first commit. Reads wait for its registration, which a timed key lacks.
+    first_commit: OnceLock<Option<Arc<WriteRegistration>>>,
     /// As of the request's first write. Its own commits cannot leave memory before it ends.
     page_memory: OnceLock<Result<(), RequestError>>,
     refusal: OnceLock<RequestError>,
@@ -47,7 +47,7 @@ impl WriteChecks {
             grant,
             lease,
             has_submitted_changes: false.into(),
-            has_begun_commit: false.into(),
+            first_commit: OnceLock::new(),
             page_memory: OnceLock::new(),
             refusal: OnceLock::new(),
         }
@@ -63,22 +63,24 @@ impl WriteChecks {
         self.has_submitted_changes.load(Relaxed)
     }
 
-    /// Fails if the lease has ended before the request's first commit.
+    /// Fails if the lease has ended, or a read has revoked the write, before the request's first commit.
     fn check_lease(&self, stage: WriteStage) -> Result<(), RequestError> {
-        let Some(lease) = (self.lease.as_ref()).filter(|_| !self.has_begun_commit.load(Relaxed))
+        let Some(lease) = (self.lease.as_ref()).filter(|_| self.first_commit.get().is_none())
         else {
             return Ok(());
         };
+        lease.check_validity()?;
         if stage == WriteStage::Commit {
-            // First, so that a read which follows the lease's end waits for a commit that passes.
-            self.owner
-                .get_sessions()
-                .forwarded_writes
-                .committing_lease
-                .send_replace(Some(lease.clone()));
-            self.has_begun_commit.store(true, Relaxed);
+            let begin_commit = |registration: Weak<WriteRegistration>| {
+                (registration
+                    .upgrade()
+                    .filter(|registration| registration.begin_commit()))
+                .ok_or(ErrorCause::LeaseExpired)
+            };
+            let registration = lease.get_registration().map(begin_commit).transpose()?;
+            self.first_commit.get_or_init(|| registration);
         }
-        lease.check_validity()
+        Ok(())
     }
 
     fn check_write(&self, stage: WriteStage) -> Result<(), RequestError> {
@@ -91,22 +93,6 @@ impl WriteChecks {
             }
             WriteStage::Commit => Ok(()),
         }
-    }
-
-    /// Ends other requests' wait for this one, which will commit nothing more.
-    fn clear_committing_lease(&self) {
-        if let Some(lease) = (self.lease.as_ref()).filter(|_| self.has_begun_commit.load(Relaxed)) {
-            // The next writer may have replaced it.
-            let is_own = |other: &mut Arc<RequestLease>| Arc::ptr_eq(other, lease);
-            (self.owner.get_sessions().forwarded_writes.committing_lease)
-                .send_if_modified(|value| value.take_if(is_own).is_some());
-        }
-    }
-}
-
-impl Drop for WriteChecks {
-    fn drop(&mut self) {
-        self.clear_committing_lease();
     }
 }
 
@@ -129,6 +115,8 @@ impl WriteAdmission for WriteChecks {
         });
         self.has_submitted_changes.store(true, Relaxed);
         self.name.submit_changes(&self.owner, changes, None);
-        self.clear_committing_lease();
+        if let Some(Some(registration)) = self.first_commit.get() {
+            registration.end_write();
+        }
     }
 }

@@ -419,7 +419,7 @@ impl Owner {
         let has_won =
             replica
                 .driver
-                .begin_seal(self.get_epoch(), seal, SealMode::Immediate, None, None);
+                .begin_seal(self.get_epoch(), seal, SealMode::Immediate, None, || true);
         has_won.await.unwrap_or(false)
     }
 }

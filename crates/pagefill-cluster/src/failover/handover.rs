@@ -226,21 +226,23 @@ impl Handovers {
         let Ok(_writer_guard) = suspension.await.transpose() else {
             return Reply::Refused;
         };
-        let _forwarded_write = match lease {
-            Some(lease) => match owner.register_write(&self.peers, lease, false).await {
+        let registration = match lease {
+            Some(lease) => match owner.register_write(&self.peers, lease, false, true).await {
                 None => return Reply::Refused,
                 registration => registration,
             },
             None => None,
         };
-        let lease = lease.map(|lease| &**lease);
+        let is_valid = || {
+            registration
+                .as_ref()
+                .is_none_or(|registration| registration.is_valid())
+        };
         let seal = async {
             // The machine writes one seal at a time, and the owner may be changing its group.
             while !owner.stepped_down.is_cancelled() {
                 let (epoch, nonce) = (owner.get_epoch(), fastrand::u64(..));
-                if expected_epoch.is_some_and(|expected| expected != epoch)
-                    || lease.is_some_and(|lease| !lease.is_valid())
-                {
+                if expected_epoch.is_some_and(|expected| expected != epoch) || !is_valid() {
                     break;
                 }
                 let seal = Seal {
@@ -249,7 +251,7 @@ impl Handovers {
                 };
                 match replica
                     .driver
-                    .begin_seal(epoch, seal, SealMode::Final, None, lease)
+                    .begin_seal(epoch, seal, SealMode::Final, None, is_valid)
                     .await
                 {
                     Ok(true) => return Reply::Done,

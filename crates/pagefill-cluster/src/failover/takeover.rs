@@ -189,7 +189,7 @@ impl Takeovers {
         drop(
             replica
                 .driver
-                .begin_seal(route.position.epoch, seal, mode, Some(takeover), None),
+                .begin_seal(route.position.epoch, seal, mode, Some(takeover), || true),
         );
     }
 

@@ -20,7 +20,7 @@ use pagefill_format::{
     Commit, Durability, Epoch, LayerId, NodeIdentity, PageNumber, Position, RequestId, TenantName,
     Txid,
 };
-use pagefill_protocol::{Entry, MemberId, Tail};
+use pagefill_protocol::{Entry, MemberId, Tail, notices::CommitNotice};
 use pagefill_volume::PageBatch;
 use serde::{Deserialize, Serialize};
 
@@ -266,12 +266,3 @@ pub(crate) type LogEntry = Entry<Payload>;
 pub(crate) type GroupRequest = pagefill_protocol::Request<Payload>;
 
 pub(crate) type GroupReply = pagefill_protocol::Reply<Payload>;
-
-/// Of two notices, the greater one applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct CommitNotice {
-    pub epoch: Epoch,
-    pub sequence: u64,
-    /// A peer may confirm reads once this txid has been announced to it. `None` forbids that.
-    pub min_txid: Option<Txid>,
-}

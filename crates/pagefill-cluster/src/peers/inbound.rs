@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use pagefill_protocol::lease::Arrival;
 use tokio::{
     task::JoinHandle,
     time::{Instant, timeout_at},
@@ -17,10 +18,7 @@ use crate::{
         envelope::{Header, MessageFields, Rejection, decode_request, encode_response},
         wire::{Message, Response, encode_message},
     },
-    peers::{
-        Peers,
-        request_lease::{Arrival, RequestLease},
-    },
+    peers::{Peers, request_lease::RequestLease},
     placement::Load,
 };
 

@@ -14,6 +14,7 @@ use std::{
 };
 
 use pagefill_format::NodeIdentity;
+use pagefill_protocol::lease::Arrival;
 use pagefill_runtime::SingleFlight;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -159,7 +160,7 @@ impl Peers {
         message: Message,
         fields: MessageFields,
     ) -> Result<Response, CallError> {
-        let arrival = request_lease::Arrival {
+        let arrival = Arrival {
             sender: self.process.identity.incarnation,
             index: self.leases.count_arrival(),
         };

@@ -9,7 +9,8 @@
 //! the sender computes a lower bound of its present value.
 
 mod challenge;
-pub(crate) mod confirmation;
+mod confirmation;
+pub(crate) mod registered_writes;
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
@@ -22,6 +23,7 @@ use std::{
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use pagefill_format::{NodeIdentity, RequestId};
+use pagefill_protocol::lease::{Arrival, Lease};
 use pagefill_storage::LeaseStart;
 use parking_lot::Mutex;
 use tokio::{
@@ -39,7 +41,9 @@ use crate::{
     peers::{
         Peers,
         failure_detector::FAILURE_TIMEOUT,
-        request_lease::{challenge::Challenges, confirmation::RouterProbe},
+        request_lease::{
+            challenge::Challenges, confirmation::RouterProbe, registered_writes::WriteRegistration,
+        },
     },
     transport::{CallError, Lane, PING_TIMEOUT},
 };
@@ -56,21 +60,6 @@ pub(crate) struct LeaseOffer {
     /// On the sender's clock.
     pub expires_at: Instant,
     return_path: ReturnPath,
-}
-
-/// Who sent a message, and when it arrived relative to others. Their tasks can run in any order.
-#[derive(Clone, Copy)]
-pub(crate) struct Arrival {
-    /// The sender's incarnation.
-    pub sender: u64,
-    pub index: u64,
-}
-
-impl Arrival {
-    /// Returns whether `other` is an earlier message of the same sender.
-    fn follows(self, other: Self) -> bool {
-        self.sender == other.sender && self.index > other.index
-    }
 }
 
 /// The time since the server's start, including any suspension of its host. It never decreases.
@@ -164,6 +153,7 @@ impl LeaseTable {
             table: self.clone(),
             request_id,
             state: watch::Sender::default(),
+            registration: Mutex::default(),
         })
     }
 
@@ -193,9 +183,7 @@ impl LeaseTable {
         let deadline = term.as_ref().map_or(Duration::MAX, |term| term.deadline);
         let probe = term.and_then(|term| Some(self.get_probe(term.return_path?)));
         lease.state.send_modify(|state| {
-            if !state.delivery_ends.iter().any(|end| end.follows(arrival)) {
-                state.deadline = state.deadline.max(deadline);
-                state.senders.insert(arrival.index, arrival.sender);
+            if state.lease.begin_delivery(arrival, deadline) {
                 state.probe = probe;
             }
         });
@@ -204,48 +192,25 @@ impl LeaseTable {
 
     pub fn renew_lease(&self, term: LeaseTerm) {
         if let Some(lease) = self.find_lease(term.request_id) {
-            (lease.state).send_modify(|state| state.deadline = state.deadline.max(term.deadline));
+            (lease.state).send_modify(|state| state.lease.renew(term.deadline));
         }
     }
 
     pub fn cancel_lease(self: &Arc<Self>, request_id: RequestId) {
-        (self.retain_lease(request_id).state).send_modify(|state| state.is_cancelled = true);
+        (self.retain_lease(request_id).state).send_modify(|state| state.lease.cancel());
     }
 
     /// Ends the attempts that `end` follows, as the closing of their connection would.
     pub fn end_deliveries(self: &Arc<Self>, end: Arrival, request_id: RequestId) {
-        self.retain_lease(request_id).state.send_modify(|state| {
-            (state.senders).retain(|&index, &mut sender| !end.follows(Arrival { sender, index }));
-            state.delivery_ends.push(end);
-        });
+        (self.retain_lease(request_id).state).send_modify(|state| state.lease.end_deliveries(end));
     }
 }
 
 #[derive(Default)]
 struct LeaseState {
-    deadline: Duration,
-    /// The sender's incarnation for each attempt that can still be answered, by arrival index.
-    senders: BTreeMap<u64, u64>,
-    /// The arrivals of `Message::EndDeliveries`.
-    delivery_ends: Vec<Arrival>,
-    is_cancelled: bool,
+    lease: Lease,
     /// For the return path of the last attempt, if it has one.
     probe: Option<Arc<RouterProbe>>,
-    /// The number of this lease's entries in `ForwardedWrites`.
-    run_count: usize,
-    /// A read has relied on the lease's end, so nothing renews it until `run_count` is 0, or
-    /// `ForwardedWrites::wait_for_abandoned_writer` finds that the router has outlived that read's start.
-    is_revoked: bool,
-}
-
-impl LeaseState {
-    /// Returns the deadline, which is in the past if no sender waits.
-    fn get_effective_deadline(&self) -> Duration {
-        match self.is_cancelled || self.is_revoked || self.senders.is_empty() {
-            true => Duration::ZERO,
-            false => self.deadline,
-        }
-    }
 }
 
 /// A request's right to change something, on the server that runs it.
@@ -254,6 +219,8 @@ pub(crate) struct RequestLease {
     /// Its key in `table`, if it has a term.
     request_id: Option<RequestId>,
     state: watch::Sender<LeaseState>,
+    /// Of the last run that a read could settle.
+    registration: Mutex<Option<Weak<WriteRegistration>>>,
 }
 
 impl Drop for RequestLease {
@@ -269,7 +236,7 @@ impl Drop for RequestLease {
 
 impl RequestLease {
     fn get_remaining_time(&self) -> Duration {
-        let deadline = self.state.borrow().get_effective_deadline();
+        let deadline = self.state.borrow().lease.get_deadline();
         deadline.saturating_sub(self.table.read_time())
     }
 
@@ -279,7 +246,7 @@ impl RequestLease {
 
     /// Returns whether the sender has stopped waiting for good, as when its client has disconnected.
     pub fn is_cancelled(&self) -> bool {
-        self.state.borrow().is_cancelled
+        self.state.borrow().lease.is_cancelled()
     }
 
     pub fn check_validity(&self) -> Result<(), RequestError> {
@@ -293,7 +260,7 @@ impl RequestLease {
     pub async fn wait_until_valid(&self) -> bool {
         let mut state = self.state.subscribe();
         let is_decided = |state: &LeaseState| {
-            state.is_cancelled || state.get_effective_deadline() > self.table.read_time()
+            state.lease.is_cancelled() || state.lease.get_deadline() > self.table.read_time()
         };
         _ = timeout(LEASE_DURATION, state.wait_for(is_decided)).await;
         self.is_valid()
@@ -301,16 +268,23 @@ impl RequestLease {
 
     /// Returns once the lease is cancelled, or the connections of all attempts have closed.
     async fn wait_for_abandonment(&self) {
-        let is_abandoned = |state: &LeaseState| state.is_cancelled || state.senders.is_empty();
+        let is_abandoned = |state: &LeaseState| state.lease.is_abandoned();
         _ = self.state.subscribe().wait_for(is_abandoned).await;
+    }
+
+    async fn wait_until_invalid(&self) {
+        let mut state = self.state.subscribe();
+        while let delay = self.get_remaining_time().min(LEASE_DURATION)
+            && !delay.is_zero()
+        {
+            _ = timeout(delay, state.changed()).await;
+        }
     }
 
     /// Returns once the lease is not valid, and no renewal has come in time.
     pub async fn wait_for_expiry(&self) -> RequestError {
-        let mut state = self.state.subscribe();
         while self.wait_until_valid().await {
-            let delay = self.get_remaining_time().min(LEASE_DURATION);
-            _ = timeout(delay, state.changed()).await;
+            self.wait_until_invalid().await;
         }
         ErrorCause::LeaseExpired.into()
     }
@@ -321,7 +295,7 @@ pub(crate) struct Delivery(pub Arc<RequestLease>, u64);
 
 impl Drop for Delivery {
     fn drop(&mut self) {
-        (self.0.state).send_modify(|state| _ = state.senders.remove(&self.1));
+        (self.0.state).send_modify(|state| state.lease.end_delivery(self.1));
     }
 }
 

@@ -1,22 +1,19 @@
-//! Tells an owner's peers whether it may have commits that it has not announced.
-//!
-//! Such a commit can become durable after its client has lost the request, so a read that the peers
-//! confirm must not show it absent. They confirm reads only after a notice that allows it. Before
-//! the owner runs a write, one of them has acknowledged a notice that forbids it again.
+//! Runs an owner's `NoticeSender`, which stops its peers from confirming reads while it runs writes.
 
 use std::{future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use pagefill_format::{NodeIdentity, Txid};
+use pagefill_format::NodeIdentity;
+use pagefill_protocol::notices::{CommitNotice, NoticeSender};
 use pagefill_runtime::RetryPolicy;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    message::{CommitNotice, TenantRequest},
+    message::TenantRequest,
     peers::Peers,
     replication::{
-        owner::{DURABILITY_TIMEOUT, Owner},
+        owner::{DURABILITY_TIMEOUT, Owner, SteppedDown},
         replica::Replica,
     },
 };
@@ -25,21 +22,14 @@ use crate::{
 const IDLE_DELAY: Duration = Duration::from_millis(10);
 const RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(50));
 
-#[derive(Default)]
-pub(crate) struct NoticeState {
-    writer_count: usize,
-    /// Whether the peers of every epoch are known to confirm no reads.
-    may_commit: bool,
-}
-
 /// While it exists, the owner sends no notice that allows reads.
-pub(crate) struct WriterGuard<'a>(&'a watch::Sender<NoticeState>);
+pub(crate) struct WriterGuard<'a>(&'a watch::Sender<NoticeSender>);
 
 impl Drop for WriterGuard<'_> {
     fn drop(&mut self) {
         self.0.send_if_modified(|state| {
-            state.writer_count -= 1;
-            state.writer_count == 0
+            state.remove_writer();
+            !state.has_writer()
         });
     }
 }
@@ -61,11 +51,11 @@ impl Owner {
     /// Waits until the peers confirm no reads, which lasts until the result is dropped.
     pub async fn suspend_peer_reads(&self) -> Result<WriterGuard<'_>, RequestError> {
         self.notices.send_if_modified(|state| {
-            state.writer_count += 1;
-            !state.may_commit
+            state.add_writer();
+            !state.may_commit()
         });
         let guard = WriterGuard(&self.notices);
-        let wait = self.wait_for_value(&self.notices, |state| state.may_commit);
+        let wait = self.wait_for_value(&self.notices, NoticeSender::may_commit);
         match timeout(DURABILITY_TIMEOUT, wait).await {
             Ok(Ok(())) => Ok(guard),
             _ => Err(ErrorKind::Unavailable.with_message(format!(
@@ -77,80 +67,80 @@ impl Owner {
 
     pub fn has_waiting_writer(&self) -> bool {
         let state = self.notices.borrow();
-        state.writer_count > 0 && !state.may_commit
+        state.has_writer() && !state.may_commit()
+    }
+
+    /// Changes the machine, and wakes its waiters.
+    fn update_notices<T>(&self, update: impl FnOnce(&mut NoticeSender) -> T) -> T {
+        let mut result = None;
+        self.notices
+            .send_modify(|state| result = Some(update(state)));
+        result.expect("send_modify calls its argument")
     }
 
     /// Lets writers run until there has been none for `IDLE_DELAY`.
     async fn admit_writers(&self) {
-        self.notices.send_modify(|state| state.may_commit = true);
         let mut states = self.notices.subscribe();
-        while self.notices.borrow().may_commit {
-            _ = states.wait_for(|state| state.writer_count == 0).await;
+        while self.notices.borrow().may_commit() {
+            _ = states.wait_for(|state| !state.has_writer()).await;
             if timeout(IDLE_DELAY, states.changed()).await.is_err() {
-                (self.notices).send_modify(|state| state.may_commit = state.writer_count > 0);
+                self.update_notices(NoticeSender::stop_writing);
             }
         }
     }
 
+    async fn wait_for_fence(&self) -> Result<(), SteppedDown> {
+        (self.wait_for_value(&self.is_predecessor_fenced, |is_fenced| *is_fenced)).await
+    }
+
     /// Lets the peers confirm reads until a writer arrives or the epoch ends. Returns once they confirm none.
-    async fn allow_peer_reads(&self, peers: &Arc<Peers>, replica: &Replica, sequence: u64) {
+    async fn allow_peer_reads(&self, peers: &Arc<Peers>, replica: &Replica) {
         let (epoch, group) = {
             let state = &replica.log.lock_head().state;
             (state.position.epoch, state.ownership.clone())
         };
         // A standby confirms no read without a witness.
         let group = group.filter(|group| epoch >= self.first_epoch && group.witness.is_some());
-        let send_notice = |sequence, min_txid| {
-            let notice = CommitNotice {
-                epoch,
-                sequence,
-                min_txid,
-            };
+        let send_notice = |notice| {
             let members = group.iter().flat_map(|group| group.iter_members().skip(1));
             FuturesUnordered::from_iter(
                 members.map(|peer| deliver_notice(peers, replica, peer, notice)),
             )
         };
         let wait_for_next_epoch = || self.wait_for_value(&self.stored, |stored| stored.0 > epoch);
-        // An earlier epoch's commit is never announced in this one, and is durable.
         let txid = replica.volume.get_head_txid();
-        let is_durable = txid <= *self.durable_txid.borrow();
-        let min_txid = if is_durable { Txid::ZERO } else { txid };
+        let durable_txid = *self.durable_txid.borrow();
+        let notice = self.update_notices(|state| state.allow_reads(epoch, txid, durable_txid));
         let allow = async {
-            send_notice(sequence, Some(min_txid)).count().await;
+            send_notice(notice).count().await;
             pending().await
         };
         tokio::select! {
             biased;
-            _ = self.wait_for_value(&self.notices, |state| state.writer_count > 0) => {}
+            _ = self.wait_for_value(&self.notices, NoticeSender::has_writer) => {}
             _ = wait_for_next_epoch() => {}
             never = allow => never,
         }
-        // A read needs both peers, so one acknowledgement suffices.
-        let mut forbid = send_notice(sequence + 1, None);
+        let notice = self.update_notices(NoticeSender::forbid_reads);
+        let mut forbid = send_notice(notice);
         let wait_for_fence = async {
             wait_for_next_epoch().await?;
-            (self.wait_for_value(&self.is_predecessor_fenced, |is_predecessor_fenced| {
-                *is_predecessor_fenced
-            }))
-            .await
+            self.wait_for_fence().await
         };
         tokio::select! {
             biased;
-            Ok(()) = wait_for_fence => {}
-            _ = forbid.next() => {}
+            Ok(()) = wait_for_fence => self.update_notices(|state| state.record_fence(epoch.next())),
+            // A group without peers to tell has nothing to acknowledge.
+            _ = forbid.next() => self.update_notices(|state| state.record_acknowledgement(notice)),
         }
     }
 
     pub async fn run_commit_notices(self: Arc<Self>, peers: Arc<Peers>, replica: Arc<Replica>) {
-        // An earlier owner's peers may confirm reads until they are fenced.
-        let fence = self.wait_for_value(&self.is_predecessor_fenced, |is_predecessor_fenced| {
-            *is_predecessor_fenced
-        });
-        if fence.await.is_ok() {
-            for sequence in (0..).step_by(2) {
+        if self.wait_for_fence().await.is_ok() {
+            self.update_notices(|state| state.record_fence(self.first_epoch));
+            loop {
                 self.admit_writers().await;
-                self.allow_peer_reads(&peers, &replica, sequence).await;
+                self.allow_peer_reads(&peers, &replica).await;
             }
         }
     }

@@ -13,14 +13,16 @@ use std::{
 };
 
 use pagefill_format::{Epoch, NodeIdentity, Seal, Slot, TenantName, Txid};
-use pagefill_protocol::{Event, Machine, MemberId, SealMode, Status};
+use pagefill_protocol::{
+    Event, Machine, MemberId, SealMode, Status,
+    notices::{CommitNotice, NoticeReceiver},
+};
 use pagefill_storage::{Log, LogHead, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    message::{CommitNotice, GroupReply, GroupRequest, LogEntry, Payload, route::Route},
-    peers::request_lease::RequestLease,
+    message::{GroupReply, GroupRequest, LogEntry, Payload, route::Route},
     replication::{Replication, owner::Owner, replica::Replica},
 };
 
@@ -75,9 +77,7 @@ struct State {
     last_fence: Option<(Epoch, Instant)>,
     /// The last replicated epoch in which this server is known to be a peer, and its owner.
     replicated_owner: Option<(Epoch, MemberId)>,
-    /// The newest notice of an owner, and the newest commit that this member has accepted from one.
-    commit_notice: Option<CommitNotice>,
-    announced_commit: (Epoch, Txid),
+    notices: NoticeReceiver,
     timer: Option<timers::TimerKey>,
 }
 
@@ -85,14 +85,6 @@ impl State {
     fn generate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
-    }
-
-    /// Returns whether the owner of `epoch` may have a commit that this member lacks, and that may
-    /// yet become durable. The member then neither sends nor answers a `Query`.
-    fn may_lack_commit(&self, epoch: Epoch) -> bool {
-        let notice = self.commit_notice.filter(|notice| notice.epoch == epoch);
-        (notice.and_then(|notice| notice.min_txid))
-            .is_none_or(|txid| txid > Txid::ZERO && (epoch, txid) > self.announced_commit)
     }
 
     fn answer_readers(&mut self, last_round: u64, confirmation: &Confirmation) {
@@ -145,8 +137,7 @@ impl Replication {
                 durable_txid: Txid::ZERO,
                 last_fence: None,
                 replicated_owner: None,
-                commit_notice: None,
-                announced_commit: Default::default(),
+                notices: NoticeReceiver::default(),
                 timer: None,
             }),
         };
@@ -313,8 +304,7 @@ impl GroupDriver {
     }
 
     pub fn record_commit_notice(&self, notice: CommitNotice) {
-        let mut state = self.state.lock();
-        state.commit_notice = state.commit_notice.max(Some(notice));
+        self.state.lock().notices.record_notice(notice);
     }
 
     pub async fn answer_request(
@@ -347,9 +337,9 @@ impl GroupDriver {
                 {
                     let last_txid = tail.entries.last().map(|entry| entry.txid);
                     let txid = tail.durable_txid.max(last_txid.unwrap_or_default());
-                    state.announced_commit = state.announced_commit.max((*epoch, txid));
+                    state.notices.record_announcement(*epoch, txid);
                 }
-                GroupRequest::Query { epoch, .. } if state.may_lack_commit(*epoch) => {
+                GroupRequest::Query { epoch, .. } if state.notices.may_lack_commit(*epoch) => {
                     return GroupReply::Refused;
                 }
                 _ => {}
@@ -380,7 +370,8 @@ impl GroupDriver {
             // A successor's seal that waits for a commit is this read's only proof.
             let epoch = state.stored.0;
             let is_candidate = |owner: Arc<Owner>| epoch < owner.first_epoch;
-            if replica.get_owner().is_some_and(is_candidate) && state.may_lack_commit(epoch) {
+            if replica.get_owner().is_some_and(is_candidate) && state.notices.may_lack_commit(epoch)
+            {
                 self.step(&mut state, Event::Flush, None);
             }
             let round = state.generate_id();
@@ -393,19 +384,19 @@ impl GroupDriver {
     }
 
     /// Starts to end `epoch` with `seal`. The result says whether that seal began the next epoch.
-    /// It does nothing if `lease` has ended.
+    /// It does nothing unless `is_valid` holds.
     pub fn begin_seal(
         self: &Arc<Self>,
         epoch: Epoch,
         seal: Seal,
         mode: SealMode,
         takeover: Option<Takeover>,
-        lease: Option<&RequestLease>,
+        is_valid: impl FnOnce() -> bool,
     ) -> oneshot::Receiver<bool> {
         let ((outcome, has_won), nonce) = (oneshot::channel(), seal.nonce);
         let mut state = self.state.lock();
-        // Under the lock, so that no read is confirmed between the lease's end and the seal.
-        if lease.is_some_and(|lease| !lease.is_valid()) {
+        // Under the lock, so that no read is confirmed between the end of a request's lease and the seal.
+        if !is_valid() {
             _ = outcome.send(false);
             return has_won;
         }

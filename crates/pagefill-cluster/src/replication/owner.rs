@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Txid};
-use pagefill_protocol::Event;
+use pagefill_protocol::{Event, notices::NoticeSender};
 use pagefill_sqlite::WriteAccess;
 use pagefill_storage::{Compactor, LogHead};
 use parking_lot::Mutex;
@@ -16,10 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     error::{ErrorKind, RequestError},
     extensions::Extensions,
-    replication::{
-        Replication, commit::CommitQueue, commit_notice::NoticeState, replica::Replica,
-        standby_feed::StandbyFeed,
-    },
+    replication::{Replication, commit::CommitQueue, replica::Replica, standby_feed::StandbyFeed},
 };
 
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -45,7 +42,7 @@ pub(crate) struct Owner {
     pub is_predecessor_fenced: watch::Sender<bool>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
-    pub notices: watch::Sender<NoticeState>,
+    pub notices: watch::Sender<NoticeSender>,
     pub standby_feed: StandbyFeed,
     pub group_check_due: Notify,
     pub compactor: Arc<Compactor>,

@@ -843,8 +843,7 @@ async fn ping_confirms_a_router_that_has_shut_down() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_237_read_waits_for_a_renewal_through_a_relay_that_accepts_no_calls()
- {
+async fn read_does_not_wait_for_a_renewal_through_a_relay_that_accepts_no_calls() {
     let scenario = Scenario::start(Durability::Bucket).await;
     let (cluster, relay) = (&scenario.cluster, scenario.start_relay().await);
     let write = async {
@@ -860,5 +859,5 @@ async fn expected_failure_of_bug_237_read_waits_for_a_renewal_through_a_relay_th
         started_at.elapsed()
     };
     let ((), (), wait) = tokio::join!(scenario.hold_write_lock(SECOND), write, read);
-    assert!((SECOND / 4..SECOND).contains(&wait), "{wait:?}");
+    assert!(wait < SECOND / 10, "{wait:?}");
 }

@@ -42,6 +42,7 @@ mod restore_in_place;
 mod revocation;
 mod routing;
 mod short_faults;
+mod silent_routers;
 mod slow_open;
 mod standby;
 mod store_bill;

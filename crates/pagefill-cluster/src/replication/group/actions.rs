@@ -205,7 +205,7 @@ impl GroupDriver {
                 token,
                 request: GroupRequest::Query { epoch, .. },
                 ..
-            } if state.may_lack_commit(epoch) => {
+            } if state.notices.may_lack_commit(epoch) => {
                 let reply = Some(GroupReply::Refused);
                 replication
                     .process
