@@ -52,6 +52,9 @@ pub struct RequestError {
     /// It is sent as a field of the envelope.
     #[serde(skip)]
     pub(crate) cause: Option<ErrorCause>,
+    /// When a refused request is likely to be admitted. It is a field of the envelope too.
+    #[serde(skip)]
+    pub retry_after: Option<Duration>,
 }
 
 impl ErrorKind {
@@ -60,6 +63,7 @@ impl ErrorKind {
             kind: self,
             message: message.to_string(),
             cause: None,
+            retry_after: None,
         }
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod btree;
 mod counter;
+mod cpu_quota;
 mod division;
 mod encoder;
 pub mod envelope;
@@ -30,6 +31,7 @@ mod usage;
 mod version1;
 
 pub use counter::{Epoch, Slot, Txid};
+pub use cpu_quota::{CpuQuota, InvalidCpuQuota};
 pub use division::{Divisions, Part};
 pub use encoder::LayerEncoder;
 pub use error::FormatError;

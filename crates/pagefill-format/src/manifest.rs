@@ -2,8 +2,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Durability, Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize, Position,
-    StandbyCachePercent, TenantName, Txid,
+    CpuQuota, Durability, Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize,
+    Position, StandbyCachePercent, TenantName, Txid,
     envelope::{CHECKSUM_BYTES, Envelope, append_checksum, serialize_value},
     layer::MAX_COUNTER,
     version1,
@@ -117,6 +117,8 @@ pub struct Manifest {
     pub size_quota_bytes: Option<u64>,
     /// `None` for the default. Any other value needs version 3, which `0fdca77` cannot read.
     pub standby_cache_percent: Option<StandbyCachePercent>,
+    /// It needs version 3 too.
+    pub cpu_quota: Option<CpuQuota>,
 }
 
 impl Manifest {
@@ -138,6 +140,7 @@ impl Manifest {
             tokens_valid_from_ms: 0,
             size_quota_bytes: None,
             standby_cache_percent: None,
+            cpu_quota: None,
         }
     }
 
@@ -219,19 +222,20 @@ impl Envelope for Manifest {
     const MAGIC: [u8; 4] = *b"PFMF";
     const VERSION: u8 = 3;
 
-    /// Version 2 lacks `standby_cache_percent`.
+    /// Version 2 lacks `standby_cache_percent` and `cpu_quota`.
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
         match version {
-            2 => Some([body, &[0]].concat()),
+            2 => Some([body, &[0, 0]].concat()),
             _ => version1::upgrade_body::<version1::Manifest, Self>(version, body),
         }
     }
 
     /// Writes version 2 if that can hold the manifest.
     fn encode(&self) -> Bytes {
-        let version = self.standby_cache_percent.map_or(2, |_| Self::VERSION);
+        let fits_version_2 = self.standby_cache_percent.is_none() && self.cpu_quota.is_none();
+        let version = if fits_version_2 { 2 } else { Self::VERSION };
         let mut bytes = serialize_value(&(Self::MAGIC, version, self), CHECKSUM_BYTES);
-        bytes.truncate(bytes.len() - usize::from(version == 2));
+        bytes.truncate(bytes.len() - 2 * usize::from(fits_version_2));
         append_checksum(bytes)
     }
 
@@ -282,12 +286,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_standby_cache_percent_other_than_the_default_needs_version_3() {
+    fn only_a_cpu_quota_or_another_standby_cache_percent_needs_version_3() {
         let mut manifest = Manifest::new_tombstone();
         manifest.set_standby_cache_percent("25".parse().unwrap());
+        manifest.cpu_quota = Some("0.5".parse().unwrap());
         assert_eq!(manifest.encode(), GOLDEN_VERSION_3);
         assert_eq!(Manifest::decode(GOLDEN_VERSION_3).unwrap(), manifest);
         manifest.set_standby_cache_percent(StandbyCachePercent::DEFAULT);
+        assert_eq!(Manifest::peek_version(&manifest.encode()), Some(3));
+        manifest.cpu_quota = None;
         assert_eq!(Manifest::peek_version(&manifest.encode()), Some(2));
         assert_eq!(Manifest::decode(&manifest.encode()).unwrap(), manifest);
     }

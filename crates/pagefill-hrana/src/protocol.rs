@@ -7,6 +7,10 @@ use crate::{CommitState, Error, SqlText, Value};
 
 /// The HTTP header, with the value `NAME/VERSION`, by which a client asks for SQLite's own behavior.
 pub const CLIENT_HEADER: &str = "x-pagefill-client";
+/// The request header with the milliseconds for which the client waits.
+pub const TIMEOUT_HEADER: &str = "pagefill-timeout-ms";
+/// The response header of a refusal that is like `Retry-After`, in milliseconds.
+pub const RETRY_AFTER_HEADER: &str = "pagefill-retry-after-ms";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PipelineRequest {

@@ -1,12 +1,16 @@
 //! Concurrency primitives that know nothing of databases or clusters.
 
 mod byte_budget;
+mod delay_control;
+mod fair_queue;
 pub mod inline;
 mod next_flight;
 mod retry;
 mod single_flight;
 
 pub use byte_budget::{BudgetScope, ByteBudget, Reservation};
+pub use delay_control::DelayControl;
+pub use fair_queue::{Capacity, Demand, FairQueue, LimitScope, TenantId};
 pub use next_flight::{Flight, NextFlight};
 pub use retry::{Backoff, RetryPolicy, add_jitter};
 pub use single_flight::SingleFlight;

@@ -96,6 +96,7 @@ impl Authenticator {
         };
         let issued_at_ms = (claims.issued_at_unix_seconds.unwrap_or(0.0) * 1000.0).round() as u64;
         Ok(Grant {
+            deadline: None,
             access,
             issued_at_ms: Some(issued_at_ms),
             key_id: Some(key_id),

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use pagefill_cluster::{Baton, Grant, Node, ParsedPipeline, RequestError};
 use pagefill_format::{KeyOrigin, TenantName};
 
@@ -23,10 +24,19 @@ pub trait Backend: Send + Sync {
 
     /// Notes that the client of the stream of `baton` is alive.
     async fn send_heartbeat(&self, _tenant: &TenantName, _baton: Baton) {}
+
+    /// Returns the refusal that the tenant's next request on a new stream would get for lack of CPU.
+    fn refuse_early(&self, _tenant: &TenantName) -> Option<BoxFuture<'static, RequestError>> {
+        None
+    }
 }
 
 #[async_trait]
 impl Backend for Node {
+    fn refuse_early(&self, tenant: &TenantName) -> Option<BoxFuture<'static, RequestError>> {
+        Node::refuse_early(self, tenant)
+    }
+
     async fn execute(
         &self,
         tenant: &TenantName,

@@ -1,11 +1,17 @@
 //! Error responses, which have the shape of a Hrana error on every endpoint.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use pagefill_hrana::RETRY_AFTER_HEADER;
 use serde::Serialize;
 
 use crate::{ErrorKind, RequestError};
+
+/// For a limit whose wait is not known.
+const DEFAULT_RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// An HTTP error response with the body `{"message": ..., "code": ...}`.
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
@@ -16,6 +22,8 @@ pub struct ApiError {
     /// Set for an error of the cluster.
     #[serde(skip)]
     pub kind: Option<ErrorKind>,
+    #[serde(skip)]
+    pub retry_after: Option<Duration>,
     pub code: &'static str,
     pub message: String,
 }
@@ -25,6 +33,7 @@ impl ApiError {
         Self {
             status,
             kind: None,
+            retry_after: None,
             code,
             message: message.to_string(),
         }
@@ -56,6 +65,7 @@ impl From<RequestError> for ApiError {
         };
         Self {
             kind: Some(error.kind),
+            retry_after: error.retry_after,
             ..Self::new(status, code, error.message)
         }
     }
@@ -69,6 +79,12 @@ impl IntoResponse for ApiError {
             response
                 .headers_mut()
                 .insert(header::WWW_AUTHENTICATE, challenge);
+        }
+        if self.status == StatusCode::TOO_MANY_REQUESTS {
+            let delay_ms = self.retry_after.unwrap_or(DEFAULT_RETRY_AFTER).as_millis() as u64;
+            let headers = response.headers_mut();
+            headers.insert(header::RETRY_AFTER, delay_ms.div_ceil(1000).into());
+            headers.insert(RETRY_AFTER_HEADER, delay_ms.into());
         }
         // The request log reads the error from here.
         response.extensions_mut().insert(self);

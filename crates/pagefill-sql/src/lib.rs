@@ -45,6 +45,7 @@ pub use intent::{
     Intent, classify_requests, has_write_statement, may_commit, may_read_after_commit,
 };
 pub use limits::Limits;
+pub use pacing::Pacer;
 pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use profile::ClientProfile;
 pub use sandbox::Access;

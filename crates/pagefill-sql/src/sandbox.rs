@@ -18,7 +18,7 @@ use crate::allocation_guard::clear_deadline;
 use crate::executor::decode_text;
 use crate::foreign_keys::TableWrites;
 use crate::lexer::is_any_keyword;
-use crate::pacing::Pacer;
+use crate::pacing::Progress;
 use crate::pragma::{PragmaKind, classify_pragma, reads_allocation};
 use crate::string_functions::register_string_functions;
 use crate::{ClientProfile, Limits};
@@ -56,7 +56,7 @@ pub(crate) struct Sandbox {
     /// Present while a statement runs: when it is overdue, as no progress callback has ended it.
     pub hard_deadline: Option<Instant>,
     pub file_call_monitor: FileCallMonitor,
-    pub pacer: Pacer,
+    pub progress: Progress,
     pub should_stop: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub profile: ClientProfile,
     /// Why a hook or a function has failed the running statement.
@@ -133,13 +133,14 @@ impl Sandbox {
     /// SQLite asks once more after a statement has taken effect, and an interrupt would then turn
     /// its result into an error without undoing it.
     pub fn should_interrupt(&mut self) -> bool {
-        self.pacer.take_step();
+        let is_stopped = !self.progress.take_step();
         !self.is_committing
             && !matches!(
                 self.activity,
                 Activity::Internal | Activity::TransactionControl
             )
-            && (!inline::check_budget()
+            && (is_stopped
+                || !inline::check_budget()
                 || self
                     .deadline
                     .is_some_and(|deadline| Instant::now() >= deadline)

@@ -75,6 +75,11 @@ impl Session {
         self.executor.schema_source = Some(source);
     }
 
+    /// Applies to the following requests.
+    pub fn set_pacer(&mut self, pacer: Option<Arc<dyn crate::Pacer>>) {
+        self.executor.sandbox.lock().progress.pacer = pacer;
+    }
+
     /// Applies to the following requests. A new session serves [`ClientProfile::Hrana`].
     pub fn set_profile(&mut self, profile: ClientProfile) {
         self.executor.profile = profile;
@@ -87,7 +92,8 @@ impl Session {
         self.executor.request = Default::default();
         {
             let mut sandbox = self.executor.sandbox.lock();
-            (sandbox.pacer, sandbox.depends_on_allocation) = (Default::default(), false);
+            sandbox.progress.reset_steps();
+            sandbox.depends_on_allocation = false;
         }
         self.executor.enforce_transaction_timeout();
         self.response_bytes = 0;

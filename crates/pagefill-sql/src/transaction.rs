@@ -233,7 +233,7 @@ impl Executor {
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
         let kind = statement.kind;
-        let first_step = self.sandbox.lock().pacer.step_count;
+        let first_step = self.sandbox.lock().progress.step_count;
         let mut hasher = sink.as_deref_mut().map(ResultHasher::new);
         let hashing_sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
         let result = match self.execute_statement(statement, stmt, hashing_sink) {
@@ -263,7 +263,7 @@ impl Executor {
         let is_repeatable = !(has_written("main")
             || (is_setting && has_temporary_write)
             || may_change_earlier_reads(kind, &read_log));
-        let step_count = self.sandbox.lock().pacer.step_count - first_step;
+        let step_count = self.sandbox.lock().progress.step_count - first_step;
         self.transaction.read_log = match &result {
             _ if !is_repeatable => None,
             // A lock timeout reveals nothing of the snapshot.

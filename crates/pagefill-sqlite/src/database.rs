@@ -11,7 +11,7 @@ use std::{
 use pagefill_format::Txid;
 use pagefill_hrana::StreamResult;
 use pagefill_runtime::inline::{InlineAbort, run_inline};
-use pagefill_sql::{Access, HeapReserveScope, Limits, Session, set_temporary_file_tenant};
+use pagefill_sql::{Access, HeapReserveScope, Limits, Pacer, Session, set_temporary_file_tenant};
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Snapshot, Volume};
 use parking_lot::Mutex;
@@ -376,6 +376,9 @@ impl Database {
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
         // Its admission may refer to the owner, which keeps the connections of open streams.
         file.write_access = None;
+        if file.pacer.take().is_some() {
+            connection.session.set_pacer(None);
+        }
         Execution {
             results,
             changes: file.take_changes(),
@@ -405,6 +408,12 @@ impl Connection {
     pub fn allow_inline_run(&mut self, budget: Duration) {
         self.allow_abort();
         self.inline_budget = Some(budget);
+    }
+
+    /// Applies to the next request.
+    pub fn set_pacer(&mut self, pacer: Arc<dyn Pacer>) {
+        self.file.lock().pacer = Some(pacer.clone());
+        self.session.set_pacer(Some(pacer));
     }
 
     /// Lets the next request give up the write lock while it waits for a page. That request must be

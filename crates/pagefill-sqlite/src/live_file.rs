@@ -10,7 +10,7 @@ use std::{
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
 use pagefill_runtime::inline;
-use pagefill_sql::{FileFailure, OverdueCause, SchemaSource};
+use pagefill_sql::{FileFailure, OverdueCause, Pacer, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
@@ -77,6 +77,7 @@ pub(crate) struct LiveFile {
     /// Oldest first. They outlive a transaction, as SQLite's cache does.
     recent_interior_pages: Vec<PageNumber>,
     pub misses: MissResolver,
+    pub pacer: Option<Arc<dyn Pacer>>,
     pub write_access: Option<WriteAccess>,
     /// Held from a request's first write to its end, so that its changes are consecutive.
     pub write_guard: Option<WriteGuard>,
@@ -105,7 +106,8 @@ pub(crate) struct LiveFile {
 }
 
 /// Must precede every wait.
-fn prepare_to_block() -> Result<(), FileError> {
+fn prepare_to_block(pacer: &Option<Arc<dyn Pacer>>) -> Result<(), FileError> {
+    pacer.iter().for_each(|pacer| pacer.release_core());
     match inline::deny_blocking() {
         true => Err(FileError::Aborted),
         false => Ok(()),
@@ -135,6 +137,7 @@ impl LiveFile {
             hot_pages: Vec::new(),
             recent_interior_pages: Vec::new(),
             misses,
+            pacer: None,
             write_access: None,
             write_guard: None,
             lock_state: LockState::Kept,
@@ -275,7 +278,7 @@ impl LiveFile {
             .filter(|access| access.generation == self.generation)
             .ok_or(FileError::NotOwner)?;
         if self.write_guard.is_none() {
-            prepare_to_block()?;
+            prepare_to_block(&self.pacer)?;
             self.write_guard = Some(block_on(access.lock())?);
             access.set_holder(self.handle.clone());
         }
@@ -312,7 +315,7 @@ impl LiveFile {
 
     /// Waits until the transaction may hold `byte_count` bytes and another page.
     fn reserve_memory(&mut self, byte_count: u64) -> Result<(), FileError> {
-        prepare_to_block()?;
+        prepare_to_block(&self.pacer)?;
         let reserve = async { timeout(MEMORY_TIMEOUT, self.memory.reserve(byte_count)).await };
         block_on(reserve).map_err(|_| {
             FileError::Refused(format!(
@@ -422,7 +425,7 @@ impl DatabaseFile for LiveFile {
                             }
                             _ => {}
                         }
-                        prepare_to_block()?;
+                        prepare_to_block(&self.pacer)?;
                         self.misses.fetch_page(page_number)?
                     }
                 }
@@ -507,7 +510,12 @@ impl DatabaseFile for LiveFile {
         let transaction = require_transaction(&mut self.transaction)?;
         let pages = std::mem::take(&mut transaction.written_pages);
         let (snapshot, page_count) = (transaction.snapshot.clone(), transaction.page_count);
-        if !inline::begin_commit() {
+        if !inline::begin_commit()
+            || self
+                .pacer
+                .as_ref()
+                .is_some_and(|pacer| !pacer.begin_commit())
+        {
             return Err(FileError::Aborted);
         }
         self.publish_snapshot(snapshot.clone());

@@ -7,8 +7,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use pagefill_format::{
-    BootPack, FormatError, LayerId, Manifest, Position, StandbyCachePercent, TenantLifecycle,
-    TenantName, compute_checksum, envelope::Envelope,
+    BootPack, CpuQuota, FormatError, LayerId, Manifest, Position, StandbyCachePercent,
+    TenantLifecycle, TenantName, compute_checksum, envelope::Envelope,
 };
 use pagefill_store::{ListEntry, Priority, Store, Version};
 
@@ -160,6 +160,11 @@ impl TenantBucket {
     /// Sets the tenant's size quota, or removes it.
     pub async fn set_size_quota(&self, size_quota_bytes: Option<u64>) -> Result<(), StorageError> {
         self.update_active_manifest(|manifest| manifest.size_quota_bytes = size_quota_bytes)
+            .await
+    }
+
+    pub async fn set_cpu_quota(&self, cpu_quota: Option<CpuQuota>) -> Result<(), StorageError> {
+        self.update_active_manifest(|manifest| manifest.cpu_quota = cpu_quota)
             .await
     }
 

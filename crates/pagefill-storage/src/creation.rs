@@ -7,8 +7,8 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration
 
 use futures::TryStreamExt;
 use pagefill_format::{
-    Durability, Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position, Slot,
-    StandbyCachePercent, TenantLifecycle, TenantName, Txid,
+    CpuQuota, Durability, Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position,
+    Slot, StandbyCachePercent, TenantLifecycle, TenantName, Txid,
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
 };
 use pagefill_scratch::VerifiedFile;
@@ -38,6 +38,7 @@ pub struct InitialSettings {
     /// By default `bucket`, or for a fork the level of its source.
     pub durability: Option<Durability>,
     pub size_quota_bytes: Option<u64>,
+    pub cpu_quota: Option<CpuQuota>,
     pub standby_cache_percent: StandbyCachePercent,
 }
 
@@ -45,6 +46,7 @@ impl InitialSettings {
     pub(crate) fn apply_to_manifest(self, manifest: &mut Manifest) -> Result<(), StorageError> {
         manifest.state.durability = self.durability.unwrap_or(manifest.state.durability);
         manifest.size_quota_bytes = self.size_quota_bytes;
+        manifest.cpu_quota = self.cpu_quota;
         manifest.set_standby_cache_percent(self.standby_cache_percent);
         Ok(())
     }

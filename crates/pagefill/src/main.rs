@@ -81,7 +81,7 @@ enum Command {
     Durability(durability::DurabilityArgs),
     /// Open a replicated tenant whose three disks are lost, from the bucket
     AcceptDataLoss(durability::AcceptDataLossArgs),
-    /// Show or set the size past which a tenant's database cannot grow
+    /// Show or set a tenant's quotas of size and CPU
     Quota(usage::QuotaArgs),
     /// Show or set how much of a tenant its standby keeps on disk
     StandbyCache(standby_cache::StandbyCacheArgs),

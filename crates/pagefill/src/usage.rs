@@ -1,13 +1,13 @@
-//! The commands that set a tenant's size quota, and report what tenants use.
+//! The commands that set a tenant's quotas, and report what tenants use.
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use pagefill_cluster::{TenantStatus, TenantUsage, UsageOrder, UsageReport};
-use pagefill_format::TenantName;
+use pagefill_format::{CpuQuota, TenantName};
 use pagefill_storage::TenantSize;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Map, json};
 
 use crate::admin_client::AdminOptions;
 use crate::output::{create_table, format_bytes, print_result};
@@ -16,9 +16,13 @@ use crate::output::{create_table, format_bytes, print_result};
 pub struct QuotaArgs {
     tenant: TenantName,
 
-    /// New quota, such as 500MB or 1.5GiB, or `none`
+    /// New size quota, such as 500MB or 1.5GiB, or `none`
     #[arg(value_parser = validate_size_quota)]
     size: Option<String>,
+
+    /// New CPU quota in cores, such as 0.5 or 500m, or `none`
+    #[arg(long, value_name = "CORES", value_parser = validate_cpu_quota, allow_negative_numbers = true)]
+    cpu: Option<String>,
 
     #[command(flatten)]
     admin: AdminOptions,
@@ -33,16 +37,24 @@ fn validate_size_quota(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
+fn validate_cpu_quota(text: &str) -> Result<String> {
+    if !text.trim().eq_ignore_ascii_case("none") {
+        text.parse::<CpuQuota>()?;
+    }
+    Ok(text.to_owned())
+}
+
 impl QuotaArgs {
     pub async fn run(self) -> Result<()> {
         let (tenant, admin) = (&self.tenant, &self.admin);
         let path = ["tenants", tenant.as_str()];
-        let status: TenantStatus = match self.size {
-            Some(size) => {
-                let body = json!({"size_quota": size});
-                admin.send_json(Method::PATCH, &path, body).await?
-            }
-            None => admin.get_json(&path).await?,
+        let body: Map<_, _> = [("size_quota", self.size), ("cpu_quota", self.cpu)]
+            .into_iter()
+            .filter_map(|(name, value)| Some((name.to_owned(), value?.into())))
+            .collect();
+        let status: TenantStatus = match body.is_empty() {
+            false => admin.send_json(Method::PATCH, &path, body.into()).await?,
+            true => admin.get_json(&path).await?,
         };
         let database_bytes = u64::from(status.page_count) * u64::from(status.page_size);
         let mut message = format!("{tenant} uses {}", format_bytes(database_bytes));
@@ -53,7 +65,11 @@ impl QuotaArgs {
                     message += " It cannot grow until it is below the quota.";
                 }
             }
+            None if status.cpu_quota.is_some() => message += " and has no size quota.",
             None => message += " and has no quota.",
+        }
+        if let Some(cpu_quota) = status.cpu_quota {
+            message += &format!(" Its CPU quota is {cpu_quota}.");
         }
         print_result(admin.json, json!(status), message)
     }

@@ -3,7 +3,7 @@
 use std::{iter::zip, time::Duration};
 
 use futures::future::join_all;
-use pagefill_format::{NodeIdentity, Ownership, StandbyCachePercent, TenantName};
+use pagefill_format::{CpuQuota, NodeIdentity, Ownership, StandbyCachePercent, TenantName};
 use pagefill_storage::{
     COLLECTION_GRACE, InitialSettings, Log, RestoreTarget, StorageError, TenantBucket,
     create_empty_tenant_with_settings, fork_tenant_with_settings,
@@ -21,8 +21,8 @@ use crate::{
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The first write version whose manifests may hold `standby_cache_percent`.
-const STANDBY_CACHE_WRITE_VERSION: u32 = 4;
+/// The first write version whose manifests may hold `standby_cache_percent` and `cpu_quota`.
+const SETTINGS_WRITE_VERSION: u32 = 4;
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
     if size_quota_bytes == Some(0) {
@@ -38,10 +38,17 @@ impl TenantCommands {
         &self,
         percent: StandbyCachePercent,
     ) -> Result<(), RequestError> {
+        self.check_write_version(
+            "standby_cache_percent",
+            percent != StandbyCachePercent::DEFAULT,
+        )
+    }
+
+    fn check_write_version(&self, setting: &str, is_set: bool) -> Result<(), RequestError> {
         let write_version = self.versions.get_write_version();
-        if percent != StandbyCachePercent::DEFAULT && write_version < STANDBY_CACHE_WRITE_VERSION {
+        if is_set && write_version < SETTINGS_WRITE_VERSION {
             return Err(ErrorKind::Unavailable.with_message(format!(
-                "standby_cache_percent needs write version {STANDBY_CACHE_WRITE_VERSION}, and the cluster has {write_version}; upgrade every server, and repeat the request"
+                "{setting} needs write version {SETTINGS_WRITE_VERSION}, and the cluster has {write_version}; upgrade every server, and repeat the request"
             )));
         }
         Ok(())
@@ -56,6 +63,7 @@ impl TenantCommands {
     ) -> Result<(), RequestError> {
         check_size_quota(settings.size_quota_bytes)?;
         self.check_standby_cache_percent(settings.standby_cache_percent)?;
+        self.check_write_version("cpu_quota", settings.cpu_quota.is_some())?;
         match seed {
             Some((source, target)) => {
                 fork_tenant_with_settings(&self.process.store, source, tenant, *target, settings)
@@ -162,6 +170,17 @@ impl TenantCommands {
         (TenantBucket::new(&self.process.store, tenant).set_size_quota(size_quota_bytes)).await?;
         self.announce_manifest(tenant, "the size quota", false)
             .await
+    }
+
+    /// Sets or removes the tenant's CPU quota, and returns once its group enforces that.
+    pub async fn set_cpu_quota(
+        &self,
+        tenant: &TenantName,
+        cpu_quota: Option<CpuQuota>,
+    ) -> Result<(), RequestError> {
+        self.check_write_version("cpu_quota", cpu_quota.is_some())?;
+        (TenantBucket::new(&self.process.store, tenant).set_cpu_quota(cpu_quota)).await?;
+        self.announce_manifest(tenant, "the CPU quota", false).await
     }
 
     /// Sets how much of the tenant its standby keeps, and returns once its group knows that.

@@ -1,165 +1,126 @@
-//! Bounds the requests and threads of a tenant and of the server.
+//! Takes a tenant's requests through the scheduler: what each needs, and which may be refused.
 //!
 //! Invariant: requests that wait for the store hold only a part of each limit, so a request whose
 //! pages are local neither queues behind them nor is refused because of them.
 
 use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use derive_new::new;
 use futures::FutureExt;
+use pagefill_runtime::{Demand, LimitScope};
 use pagefill_sqlite::Workload;
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    error::{ErrorKind, RequestError},
-    message::workload::has_write_statement,
+    error::RequestError,
+    execution::{
+        job::Job,
+        scheduler::{
+            Permit, Refusal, Resource, Scheduler,
+            account::{Account, Role, get_overhead},
+            describe_scope, report_overload,
+        },
+        waiter_limit::WaiterLimit,
+    },
+    message::{deadline::limit_wait, workload::has_write_statement},
     replication::replica::Replica,
 };
 
-const BYTES_PER_PERMIT: usize = 256 << 10;
+const BYTES_PER_REQUEST_UNIT: usize = 256 << 10;
 
-/// One permit of the tenant and one of the server.
-pub(crate) type Permits = [OwnedSemaphorePermit; 2];
-
-/// Bounds the handlers that wait for an owner lookup. A handler outlives its call, so the oldest one
-/// is evicted. Refusing the newest would let abandoned calls lock out the others.
-#[derive(Default)]
-struct WaiterLimit {
-    capacity: usize,
-    next_id: AtomicU64,
-    /// Dropping a sender evicts its waiter.
-    senders: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
-}
-
-struct WaiterGuard<'a>(&'a WaiterLimit, u64);
-
-impl Drop for WaiterGuard<'_> {
-    fn drop(&mut self) {
-        self.0.senders.lock().remove(&self.1);
-    }
-}
-
-impl WaiterLimit {
-    fn new(capacity: usize) -> Self {
-        Self {
-            capacity,
-            ..Self::default()
-        }
-    }
-
-    /// Counts as a waiter from its first poll. Returns once there are `capacity` later waiters.
-    async fn wait_for_eviction(&self) {
-        let guard = WaiterGuard(self, self.next_id.fetch_add(1, Relaxed));
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut senders = self.senders.lock();
-            senders.insert(guard.1, sender);
-            if senders.len() > self.capacity {
-                senders.pop_first();
-            }
-        }
-        _ = receiver.await;
-    }
-}
-
-pub(crate) struct RequestLimits {
+struct TenantState {
+    account: Arc<Account>,
     lookup_waiters: WaiterLimit,
-    requests: Arc<Semaphore>,
-    /// The admitted requests that have missed a page.
-    cold_requests: Arc<Semaphore>,
-    threads: Arc<Semaphore>,
-    /// The threads that may block on a missing page.
-    cold_threads: Arc<Semaphore>,
-    /// More such threads, for jobs of which run-ahead predicts no miss.
-    reserve_threads: Arc<Semaphore>,
-    /// The reserve of jobs that may wait for the write lock, whose holder may wait for the store.
-    writer_reserve_threads: Arc<Semaphore>,
 }
 
-impl RequestLimits {
-    fn new(request_count: usize, thread_count: usize) -> Self {
+impl Default for TenantState {
+    fn default() -> Self {
         Self {
-            lookup_waiters: WaiterLimit::new(request_count),
-            requests: Semaphore::new(request_count).into(),
-            cold_requests: Semaphore::new(request_count * 3 / 4).into(),
-            threads: Semaphore::new(thread_count).into(),
-            cold_threads: Semaphore::new(thread_count * 3 / 4).into(),
-            reserve_threads: Semaphore::new(thread_count / 8).into(),
-            writer_reserve_threads: Semaphore::new(thread_count / 16).into(),
+            account: Arc::default(),
+            lookup_waiters: WaiterLimit::new(Resource::Request.get_capacity(1).tenant as usize),
         }
     }
-
-    pub fn for_tenant() -> Self {
-        Self::new(1024, 128)
-    }
-
-    /// The runtime needs this many blocking threads, and some more.
-    pub fn for_server() -> Self {
-        Self::new(8192, 768)
-    }
 }
 
-struct TenantLimits(RequestLimits);
+impl Replica {
+    pub(super) fn get_account(&self) -> &Arc<Account> {
+        &self.extensions.get::<TenantState>().account
+    }
 
-impl Default for TenantLimits {
-    fn default() -> Self {
-        Self(RequestLimits::for_tenant())
+    fn get_answering_role(&self) -> Role {
+        self.get_owner().map(|owner| owner.first_epoch)
+    }
+
+    fn create_request_demand(&self, byte_count: usize) -> Demand {
+        (self.get_account()).create_demand(1 + (byte_count / BYTES_PER_REQUEST_UNIT) as u64)
     }
 }
 
-fn get_tenant_limits(replica: &Replica) -> &RequestLimits {
-    &replica.extensions.get::<TenantLimits>().0
+/// What the scheduler knows of a job. Unlike a job, it can be shared between threads.
+pub(super) struct Claim {
+    replica: Arc<Replica>,
+    workload: Arc<Workload>,
+    is_urgent: bool,
+    may_be_refused: bool,
+    may_write: bool,
 }
 
-#[derive(new)]
+impl Job {
+    /// A refusal would end an open stream.
+    fn may_be_refused(&self) -> bool {
+        self.connection.is_none() && !self.is_urgent
+    }
+
+    pub(super) fn create_claim(&self) -> Claim {
+        Claim {
+            replica: self.replica.clone(),
+            workload: self.workload.clone(),
+            is_urgent: self.is_urgent,
+            may_be_refused: self.may_be_refused(),
+            may_write: self.may_write(),
+        }
+    }
+}
+
 pub(crate) struct Admission {
-    #[new(value = "RequestLimits::for_server()")]
-    limits: RequestLimits,
+    pub(super) scheduler: Arc<Scheduler>,
+    lookup_waiters: WaiterLimit,
 }
 
 impl Admission {
-    /// A large request takes several permits, which bounds the memory of those that wait.
-    fn try_acquire_permits(
-        &self,
-        replica: &Replica,
-        select: fn(&RequestLimits) -> &Arc<Semaphore>,
-        byte_count: usize,
-        activity: &str,
-    ) -> Result<Permits, RequestError> {
-        let acquire = |limits, scope: &str| {
-            let permit_count = 1 + (byte_count / BYTES_PER_PERMIT) as u32;
-            let permit = select(limits).clone().try_acquire_many_owned(permit_count);
-            permit.map_err(|_| {
-                ErrorKind::Overloaded
-                    .with_message(format!("too many requests are {activity} {scope}"))
-            })
-        };
-        Ok([
-            acquire(get_tenant_limits(replica), "in this tenant")?,
-            acquire(&self.limits, "on this server")?,
-        ])
+    pub fn new() -> Self {
+        Self {
+            scheduler: Scheduler::for_server(),
+            lookup_waiters: WaiterLimit::new(Resource::Request.get_capacity(1).server as usize),
+        }
     }
 
-    async fn acquire_permits(
-        &self,
-        replica: &Replica,
-        select: fn(&RequestLimits) -> &Arc<Semaphore>,
-    ) -> Permits {
-        let acquire = async |limits| {
-            let permit = select(limits).clone().acquire_owned().await;
-            permit.expect("the semaphore is never closed")
-        };
-        [
-            acquire(get_tenant_limits(replica)).await,
-            acquire(&self.limits).await,
-        ]
+    /// Runs the scheduler's tasks. It never returns.
+    pub async fn run_scheduler(self: Arc<Self>) {
+        tokio::join!(biased; self.scheduler.clone().run_turns(), self.scheduler.clone().run_core_expiry());
+    }
+
+    /// Returns false if no queue can refuse a request now.
+    pub fn is_congested(&self) -> bool {
+        [Resource::Turn, Resource::Core]
+            .into_iter()
+            .any(|resource| self.scheduler.has_long_queue(resource))
+    }
+
+    /// Fails if the tenant's next request would wait too long for the CPU, going by its recent ones.
+    pub(super) fn check_load(&self, replica: &Replica) -> Result<(), Refusal> {
+        let account = replica.get_account();
+        let cpu_quota = replica.log.lock_head().manifest.cpu_quota;
+        account.check_quota(cpu_quota)?;
+        if !self.is_congested() || account.awaits_first_answer(replica.get_answering_role()) {
+            return Ok(());
+        }
+        if account.expects_long_run() {
+            (self.scheduler).check_delay(Resource::Core, account.create_core_demand())?;
+        }
+        (self.scheduler).check_delay(Resource::Turn, account.create_turn_demand(false))
     }
 
     /// Refuses at once when too many requests are waiting, in the tenant or on the server.
@@ -167,9 +128,23 @@ impl Admission {
         &self,
         replica: &Replica,
         byte_count: usize,
-    ) -> Result<Permits, RequestError> {
+    ) -> Result<Permit, RequestError> {
         replica.request_count.fetch_add(1, Relaxed);
-        self.try_acquire_permits(replica, |limits| &limits.requests, byte_count, "waiting")
+        let demand = replica.create_request_demand(byte_count);
+        (self.scheduler).acquire_or_refuse(Resource::Request, demand, "waiting")
+    }
+
+    /// Like `admit_request`, for a pipeline that begins a stream. It also needs the CPU.
+    pub(super) async fn admit_pipeline(
+        &self,
+        replica: &Replica,
+        byte_count: usize,
+    ) -> Result<Permit, RequestError> {
+        let permit = self.admit_request(replica, byte_count)?;
+        match self.check_load(replica) {
+            Ok(()) => Ok(permit),
+            Err(refusal) => Err(Box::pin(refusal.report()).await),
+        }
     }
 
     /// Runs `wait` until it ends, or too many later requests wait for a lookup in the tenant or on the server.
@@ -178,15 +153,18 @@ impl Admission {
         replica: &Replica,
         wait: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
+        let tenant_waiters = &replica.extensions.get::<TenantState>().lookup_waiters;
         let scope = tokio::select! {
             biased;
             result = wait => return result,
-            () = get_tenant_limits(replica).lookup_waiters.wait_for_eviction() => "in this tenant",
-            () = self.limits.lookup_waiters.wait_for_eviction() => "on this server",
+            () = tenant_waiters.wait_for_eviction() => LimitScope::Tenant,
+            () = self.lookup_waiters.wait_for_eviction() => LimitScope::Server,
         };
-        Err(ErrorKind::Overloaded.with_message(format!(
-            "too many requests are waiting for an owner {scope}"
-        )))
+        let message = format!(
+            "too many requests are waiting for an owner {}",
+            describe_scope(scope)
+        );
+        Err(report_overload("owner_lookups", scope, message))
     }
 
     /// Refuses an admitted request that has missed a page, when too many others have.
@@ -194,65 +172,84 @@ impl Admission {
         &self,
         replica: &Replica,
         byte_count: usize,
-    ) -> Result<Permits, RequestError> {
+    ) -> Result<Permit, RequestError> {
+        let demand = replica.create_request_demand(byte_count);
         let activity = "waiting for the object store";
-        self.try_acquire_permits(
-            replica,
-            |limits| &limits.cold_requests,
-            byte_count,
-            activity,
-        )
+        (self.scheduler).acquire_or_refuse(Resource::ColdRequest, demand, activity)
     }
 
-    pub(super) async fn acquire_thread(&self, replica: &Replica) -> Permits {
-        (self.acquire_permits(replica, |limits| &limits.threads)).await
-    }
-
-    /// Must precede `acquire_thread` for a job that may block on a missing page.
-    pub(super) async fn acquire_cold_thread(
+    /// Waits until `job` may use the async runtime. The holder of the write lock never waits, as others wait for it.
+    pub(super) async fn wait_for_turn(
         &self,
-        replica: &Replica,
-        workload: &Arc<Workload>,
-        may_write: bool,
-    ) -> Permits {
-        let mut cold = std::pin::pin!(self.acquire_permits(replica, |limits| &limits.cold_threads));
-        // Tokio's cooperative yield must not cause a run-ahead pass.
-        if let Some(permits) = tokio::task::unconstrained(&mut cold).now_or_never() {
-            return permits;
+        job: &mut Job,
+        arrived_at: Instant,
+    ) -> Result<(), RequestError> {
+        let (account, may_write) = (job.replica.get_account(), job.may_write());
+        let role = job.owner.as_ref().map(|(owner, _)| owner.first_epoch);
+        job.is_urgent = account.count_request(role, arrived_at);
+        let quota_delay = account.charge_quota(get_overhead(may_write));
+        if job.holds_write_lock() {
+            return Ok(());
+        }
+        if !quota_delay.is_zero() {
+            limit_wait(job.start_deadline, sleep(quota_delay)).await?;
+        }
+        let demand = Demand {
+            is_urgent: job.is_urgent,
+            ..account.create_turn_demand(may_write)
+        };
+        match self
+            .scheduler
+            .acquire(Resource::Turn, demand, job.may_be_refused())
+            .await
+        {
+            Ok(_) => Ok(()),
+            Err(refusal) => Err(Box::pin(refusal.report()).await),
+        }
+    }
+
+    /// Waits for the first time slice of a job that is expected to be long.
+    pub(super) async fn acquire_core(&self, claim: &Claim) -> Result<Permit, Refusal> {
+        let account = claim.replica.get_account();
+        let demand = Demand {
+            is_urgent: claim.is_urgent,
+            ..account.create_core_demand()
+        };
+        // Otherwise `check_load` has admitted it to this queue.
+        if claim.may_be_refused && !account.expects_long_run() {
+            self.scheduler.check_delay(Resource::Core, demand)?;
+        }
+        (self
+            .scheduler
+            .acquire(Resource::Core, demand, claim.may_be_refused))
+        .await
+    }
+
+    pub(super) async fn acquire_thread(&self, claim: &Claim, resource: Resource) -> Permit {
+        let demand = Demand {
+            is_urgent: claim.is_urgent,
+            ..claim.replica.get_account().create_demand(1)
+        };
+        self.scheduler.wait_for_permit(resource, demand).await
+    }
+
+    /// Must precede the `Resource::Thread` of a job that may block on a missing page.
+    pub(super) async fn acquire_cold_thread(&self, claim: &Claim) -> Permit {
+        let mut cold = pin!(self.acquire_thread(claim, Resource::ColdThread));
+        if let Some(permit) = cold.as_mut().now_or_never() {
+            return permit;
         }
         let reserve = async {
-            if replica.database.predicts_miss(workload).await {
+            if claim.replica.database.predicts_miss(&claim.workload).await {
                 std::future::pending::<()>().await;
             }
             // `may_write` is also true for a read on a stream that has stored SQL.
-            let permits = match may_write && has_write_statement(workload).await {
-                true => self.acquire_permits(replica, |limits| &limits.writer_reserve_threads),
-                false => self.acquire_permits(replica, |limits| &limits.reserve_threads),
+            let resource = match claim.may_write && has_write_statement(&claim.workload).await {
+                true => Resource::WriterReserveThread,
+                false => Resource::ReserveThread,
             };
-            permits.await
+            self.acquire_thread(claim, resource).await
         };
-        tokio::select! { biased; permits = cold => permits, permits = reserve => permits }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn oldest_waiter_is_evicted_only_by_live_waiters() {
-        let limit = WaiterLimit::new(2);
-        let add_waiter = || {
-            let mut waiter = Box::pin(limit.wait_for_eviction());
-            assert!(waiter.as_mut().now_or_never().is_none());
-            waiter
-        };
-        let mut oldest = add_waiter();
-        drop(add_waiter());
-        let second = add_waiter();
-        assert!(oldest.as_mut().now_or_never().is_none());
-        let _third = add_waiter();
-        assert!(oldest.now_or_never().is_some());
-        assert!(second.now_or_never().is_none());
+        tokio::select! { biased; permit = cold => permit, permit = reserve => permit }
     }
 }

@@ -157,7 +157,8 @@ impl Executor {
             } else {
                 Some(
                     self.admission
-                        .admit_request(&replica, pipeline.requests.get_byte_count())?,
+                        .admit_pipeline(&replica, pipeline.requests.get_byte_count())
+                        .await?,
                 )
             };
             let name = RequestName {

@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use pagefill_hrana::StreamRequest;
+use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Intent, may_read_after_commit};
 
 use crate::{
@@ -12,13 +13,14 @@ use crate::{
     execution::{
         Executor,
         job::{Job, Outcome},
+        scheduler::account::MAX_SHORT_RUN,
     },
     message::Pipeline,
     options::Mechanism,
 };
 
-/// Other tasks of the worker thread wait this long, and an aborted run wastes this much.
-pub(super) const INLINE_BUDGET: Duration = Duration::from_micros(300);
+/// An inline run that takes this long was in a call that cannot be interrupted, or was descheduled.
+const MIN_OVERRUN: Duration = Duration::from_millis(20);
 const MAX_INLINE_REQUEST_BYTES: usize = 16 << 10;
 
 /// Returns whether a run of `job` can be discarded until its end, and needs no temporary file.
@@ -39,13 +41,14 @@ impl Executor {
     /// Runs a copy of `job`, and meters it. Returns `None` if it did not begin.
     pub(super) fn run_inline(
         &self,
-        job: &Job,
+        job: &mut Job,
         pipeline: &Pipeline,
     ) -> Result<Option<Outcome>, RequestError> {
-        let workload = &job.workload;
+        let (workload, account) = (&job.workload, job.replica.get_account());
         if self.process.options.is_disabled(Mechanism::Inline)
             || pipeline.requests.get_byte_count() > MAX_INLINE_REQUEST_BYTES
             || workload.stored_sql.count_sql_bytes(&workload.requests) > MAX_INLINE_REQUEST_BYTES
+            || !account.may_run_inline()
             || !is_repeatable(job)
         {
             return Ok(None);
@@ -61,7 +64,7 @@ impl Executor {
         let Some(mut connection) = job.replica.database.take_idle_connection() else {
             return Ok(None);
         };
-        connection.allow_inline_run(INLINE_BUDGET);
+        connection.allow_inline_run(MAX_SHORT_RUN);
         let copy = Job {
             connection: Some(connection),
             ..job.create_abortable_copy()
@@ -69,7 +72,16 @@ impl Executor {
         // The run never waits, and a thread's CPU clock would cost two system calls.
         let started_at = Instant::now();
         let mut outcome = copy.run(&mut write_guard)?;
-        outcome.cost.cpu_time_us = started_at.elapsed().min(2 * INLINE_BUDGET).as_micros() as u64;
+        let duration = started_at.elapsed();
+        let cpu_time = duration.min(MAX_SHORT_RUN);
+        if duration > MIN_OVERRUN {
+            account.record_inline_overrun(duration);
+        }
+        if !outcome.is_aborted {
+            account.record_run(cpu_time, Duration::ZERO);
+        }
+        outcome.cost.cpu_time_us = cpu_time.as_micros() as u64;
+        job.is_long = outcome.inline_abort == Some(InlineAbort::OverBudget);
         self.record_run(&job.replica, job.owner.is_some(), &outcome);
         Ok(Some(outcome))
     }

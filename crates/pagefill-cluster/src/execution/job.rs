@@ -7,19 +7,30 @@ use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
-use pagefill_sql::{Access, Intent};
+use pagefill_sql::{Access, Intent, Pacer};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until},
+};
 
 use crate::{
     error::{ErrorKind, RequestError},
     execution::{
-        Executor, keys::RequestName, metering::read_thread_cpu_time, write_admission::WriteChecks,
+        Executor,
+        keys::RequestName,
+        metering::read_thread_cpu_time,
+        scheduler::{
+            Refusal, Resource,
+            time_slicer::{RunGuard, TimeSlicer},
+        },
+        write_admission::WriteChecks,
     },
     message::{
         baton::{Baton, TransactionState},
+        deadline::{limit_wait, report_missed_deadline},
         grant::Grant,
     },
     peers::request_lease::RequestLease,
@@ -46,6 +57,14 @@ pub(crate) struct Job {
     pub connection: Option<Connection>,
     /// Whether the run ends at its first miss, if it has not committed. Needs a new stream.
     pub may_abort: bool,
+    /// Every wait before the run ends by then.
+    pub start_deadline: Instant,
+    /// Whether it is one of the tenant's first requests on this server.
+    pub is_urgent: bool,
+    /// Whether an inline run has used up its time.
+    pub is_long: bool,
+    /// Present on a blocking thread.
+    pub slicer: Option<Arc<TimeSlicer>>,
 }
 
 #[derive(Default)]
@@ -80,6 +99,7 @@ impl Job {
             workload: self.workload.clone(),
             connection: None,
             may_abort: true,
+            slicer: None,
             ..*self
         }
     }
@@ -112,9 +132,17 @@ impl Job {
 
     /// Like `run`, on a blocking thread. Also measures the CPU time.
     fn run_on_thread(self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
-        let initial_cpu_time = read_thread_cpu_time();
-        let mut outcome = self.run(write_guard)?;
-        outcome.cost.cpu_time_us = (read_thread_cpu_time() - initial_cpu_time).as_micros() as u64;
+        let slicer = self.slicer.clone().expect("`run_job` has set it");
+        let (account, initial_cpu_time) =
+            (self.replica.get_account().clone(), read_thread_cpu_time());
+        let result = self.run(write_guard);
+        let cpu_time = read_thread_cpu_time() - initial_cpu_time;
+        slicer.release_core();
+        if !result.as_ref().is_ok_and(|outcome| outcome.is_aborted) {
+            account.record_run(cpu_time, slicer.get_charged_time());
+        }
+        let mut outcome = result?;
+        outcome.cost.cpu_time_us = cpu_time.as_micros() as u64;
         Ok(outcome)
     }
 
@@ -145,6 +173,9 @@ impl Job {
             };
             connection.session.set_counters(self.baton.counters);
             connection.session.enable_row_encoding();
+            if let Some(slicer) = &self.slicer {
+                connection.set_pacer(slicer.clone());
+            }
             if self.may_abort {
                 connection.allow_abort();
             } else if may_yield && run_count < MAX_YIELD_COUNT {
@@ -184,6 +215,11 @@ impl Job {
             .as_ref()
             .and_then(|checks| checks.get_refusal());
         let refusal = refusal.or_else(|| self.grant.check_revocation(&self.replica).err());
+        let is_interrupted = self
+            .slicer
+            .as_ref()
+            .is_some_and(|slicer| slicer.is_interrupted());
+        let refusal = refusal.or_else(|| is_interrupted.then(report_missed_deadline));
         if let Some(error) = refusal.filter(|_| !has_committed) {
             database.release_connection(connection);
             *write_guard = execution.write_guard;
@@ -255,6 +291,7 @@ impl Owner {
     /// Runs `job` with the write lock. After an error it has not committed.
     pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
         let ((sender, mut outcome), lease) = (oneshot::channel(), job.lease.clone());
+        let deadline = job.start_deadline;
         let writer = Arc::new(Mutex::new(Some((job, sender))));
         self.get_sessions()
             .writers
@@ -272,6 +309,7 @@ impl Owner {
                     ErrorKind::Unavailable.with_message("the owner has stepped down")
                 }
                 Some(error) = OptionFuture::from(lease.as_ref().map(|lease| lease.wait_for_expiry())) => error,
+                () = sleep_until(deadline) => report_missed_deadline(),
                 write_guard = self.write_access.lock() => match write_guard {
                     Ok(write_guard) => {
                         let owner = self.clone();
@@ -290,29 +328,46 @@ impl Owner {
 }
 
 impl Executor {
-    /// Runs `job` once, and meters it.
-    pub(super) async fn run_job(&self, job: Job) -> Result<Outcome, RequestError> {
+    /// Runs `job` once on a blocking thread, and meters it.
+    pub(super) async fn run_job(&self, mut job: Job) -> Result<Outcome, RequestError> {
         let (replica, is_owner) = (job.replica.clone(), job.owner.is_some());
+        let (admission, claim, deadline) =
+            (&self.admission, job.create_claim(), job.start_deadline);
+        let account = replica.get_account();
+        let slicer = TimeSlicer::new(
+            admission.scheduler.clone(),
+            account.clone(),
+            job.grant.deadline,
+            job.lease.clone(),
+        );
+        let _guard = RunGuard(slicer.clone());
+        job.slicer = Some(slicer.clone());
         // The holder of the write lock takes no permit, as the holders of permits may be waiting for it.
         let needs_permits = !job.holds_write_lock();
         let may_block = !job.may_abort && replica.volume.count_missing_pages() > 0;
-        let _cold_permits = match needs_permits && may_block {
-            true => Some(
-                (self
-                    .admission
-                    .acquire_cold_thread(&replica, &job.workload, job.may_write()))
-                .await,
-            ),
+        let _cold_permit = match needs_permits && may_block {
+            true => Some(limit_wait(deadline, admission.acquire_cold_thread(&claim)).await?),
             false => None,
         };
         let outcome = match job.owner.clone().filter(|_| job.needs_write_lock()) {
             Some((owner, _)) => owner.run_write_job(job).await?,
             None => {
-                let permits = match needs_permits {
-                    true => Some(self.admission.acquire_thread(&replica).await),
+                let is_long = job.is_long || account.expects_long_run();
+                let acquire_permits = async {
+                    let thread = admission.acquire_thread(&claim, Resource::Thread).await;
+                    if is_long {
+                        slicer.set_core(admission.acquire_core(&claim).await?);
+                    }
+                    Ok::<_, Refusal>(thread)
+                };
+                let thread = match needs_permits {
+                    true => match limit_wait(deadline, acquire_permits).await? {
+                        Ok(thread) => Some(thread),
+                        Err(refusal) => return Err(refusal.report().await),
+                    },
                     false => None,
                 };
-                run_blocking(move || (job.run_on_thread(&mut None), permits).0).await?
+                run_blocking(move || (job.run_on_thread(&mut None), thread).0).await?
             }
         };
         self.record_run(&replica, is_owner, &outcome);

@@ -12,8 +12,10 @@ mod lock_holder;
 pub(crate) mod metering;
 mod pipeline;
 mod request_handlers;
+mod scheduler;
 mod sessions;
 pub(crate) mod streams;
+mod waiter_limit;
 mod write_admission;
 
 use std::sync::Arc;
@@ -36,6 +38,6 @@ pub(crate) struct Executor {
     replicas: Arc<ReplicaTable>,
     routes: Arc<RouteTable>,
     replication: Arc<Replication>,
-    admission: Arc<Admission>,
+    pub admission: Arc<Admission>,
     meter: Arc<UsageMeter>,
 }

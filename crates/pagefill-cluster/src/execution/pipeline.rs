@@ -1,6 +1,6 @@
 //! Executes a pipeline on this server, and holds its response at the output gate.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::Txid;
@@ -14,12 +14,17 @@ use crate::{
     error::{ErrorCause, ErrorKind, RequestError},
     execution::{
         Executor,
-        admission::Permits,
         job::{Job, Outcome},
         keys::RequestName,
         streams::{StreamClient, TransactionStart, report_expired_stream},
+        scheduler::Permit,
     },
-    message::{Pipeline, Reply, baton::Baton, workload::may_read_after_commit},
+    message::{
+        Pipeline, Reply,
+        baton::Baton,
+        deadline::{get_start_deadline, limit_wait, report_missed_deadline, run_until_deadline},
+        workload::may_read_after_commit,
+    },
     peers::request_lease::RequestLease,
     replication::{
         commit::get_upload_allowance,
@@ -38,7 +43,7 @@ enum EarlyRun {
     /// Holds the generation and txid of the volume before the run. If the confirmed state has the
     /// same, the run has read that state or a later one.
     Finished((u64, Txid), Box<Outcome>),
-    Prefetched(Permits, MissStatistics),
+    Prefetched(Permit, MissStatistics),
     /// The grant or the connection failed, perhaps only because the state was stale.
     Skipped,
 }
@@ -88,6 +93,7 @@ async fn create_owner_job(
     pipeline: &Pipeline,
     name: &RequestName,
     lease: Option<&Arc<RequestLease>>,
+    arrived_at: Instant,
 ) -> Result<(Job, Option<Arc<TransactionStart>>), RequestError> {
     let mut transaction_start = owner
         .get_sessions()
@@ -121,6 +127,10 @@ async fn create_owner_job(
         grant: pipeline.grant,
         connection,
         may_abort: false,
+        start_deadline: get_start_deadline(pipeline.grant.deadline, arrived_at),
+        is_urgent: false,
+        is_long: false,
+        slicer: None,
     };
     Ok((job, transaction_start))
 }
@@ -171,10 +181,10 @@ impl Executor {
     /// Runs `job`, and fetches the pages that it misses.
     async fn run_with_prefetch(
         &self,
-        job: Job,
+        mut job: Job,
         pipeline: &Pipeline,
     ) -> Result<Outcome, RequestError> {
-        let has_missed = match self.run_inline(&job, pipeline)? {
+        let has_missed = match self.run_inline(&mut job, pipeline)? {
             Some(outcome) if !outcome.is_aborted => return Ok(outcome),
             outcome => outcome.is_some_and(|outcome| outcome.inline_abort.is_none()),
         };
@@ -195,7 +205,9 @@ impl Executor {
         // A commit cannot be aborted, so the pages of later statements are fetched in advance.
         if job.connection.is_some() || may_read_after_commit(&workload).await {
             let misses = match job.needs_write_lock() {
-                true => replica.database.prefetch(&workload).await,
+                true => {
+                    limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?
+                }
                 false => MissStatistics::default(),
             };
             return self.run_prefetched_job(job, misses).await;
@@ -209,7 +221,7 @@ impl Executor {
         let _permits = self
             .admission
             .admit_cold_request(&replica, pipeline.requests.get_byte_count())?;
-        let misses = replica.database.prefetch(&workload).await;
+        let misses = limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?;
         self.run_prefetched_job(job, misses).await
     }
 
@@ -227,7 +239,7 @@ impl Executor {
     /// Runs a follower's abortable `job` on a state that may be stale, or fetches the pages that it misses.
     async fn run_before_confirmation(
         &self,
-        job: Job,
+        mut job: Job,
         pipeline: &Pipeline,
     ) -> Result<EarlyRun, RequestError> {
         let (replica, workload) = (&job.replica.clone(), job.workload.clone());
@@ -238,7 +250,7 @@ impl Executor {
             replica.volume.get_generation(),
             replica.volume.get_head_txid(),
         );
-        let result = match self.run_inline(&job, pipeline) {
+        let result = match self.run_inline(&mut job, pipeline) {
             Ok(Some(outcome)) if outcome.inline_abort.is_none() => Ok(outcome),
             _ => self.run_job(job).await,
         };
@@ -294,20 +306,27 @@ impl Executor {
             }
             return Err(error.into());
         }
-        let (job, transaction_start) =
-            create_owner_job(replica, owner, pipeline, name, lease).await?;
+        let (mut job, transaction_start) =
+            create_owner_job(replica, owner, pipeline, name, lease, arrived_at).await?;
         let _transaction = (job.is_interactive())
             .then(|| owner.get_sessions().streams.track_running_transaction());
+        self.admission.wait_for_turn(&mut job, arrived_at).await?;
+        let start_deadline = job.start_deadline;
         // The stream is resumed first, so that this wait does not count as its idle time.
         owner.wait_for_abandoned_writes(&self.peers).await?;
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
         if may_write {
-            Box::pin(owner.wait_for_page_memory(replica)).await;
+            limit_wait(start_deadline, owner.wait_for_page_memory(replica)).await?;
         }
         if job.needs_write_lock() {
             // `WriteChecks` decides. This lets a predicted write wait without the lock.
             let wait = owner.wait_until_writable(replica);
-            match Box::pin(replica.overlap_prefetch(Some(&job.workload), wait)).await {
+            match limit_wait(
+                start_deadline,
+                replica.overlap_prefetch(Some(&job.workload), wait),
+            )
+            .await?
+            {
                 Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
                 result => result?,
             }
@@ -334,6 +353,9 @@ impl Executor {
             },
             None => None,
         };
+        if (pipeline.grant.deadline).is_some_and(|deadline| deadline <= Instant::now()) {
+            return Err(report_missed_deadline().into());
+        }
         let confirm = || replica.driver.confirm_read(replica);
         let confirm_early = OptionFuture::from(is_read_only.then(confirm));
         let run = async { (self.run_with_prefetch(job, pipeline).await, Instant::now()) };
@@ -380,7 +402,14 @@ impl Executor {
             }
             wait_for_dependency(replica, owner, outcome.dependency_txid, has_committed).await
         };
-        match gate.await {
+        let report_late_gate = || {
+            Err(GateError::Failed(match has_committed {
+            true => ErrorKind::OutcomeUnknown.with_message("the request's deadline passed before its commit was durable; it may still be applied"),
+            false => report_missed_deadline(),
+        }))
+        };
+        let result = run_until_deadline(pipeline.grant.deadline, pin!(gate)).await;
+        match result.unwrap_or_else(report_late_gate) {
             Ok(()) => {}
             Err(GateError::SteppedDown) => return Ok(has_committed.then_some(Reply::Interrupted)),
             Err(GateError::Failed(error)) => return Err(error.into()),
@@ -419,7 +448,7 @@ impl Executor {
     ) -> Result<Option<Reply>, RequestError> {
         let workload = pipeline.requests.load_workload(Default::default()).await?;
         replica.follower.lock().last_use = Instant::now();
-        let job = Job {
+        let mut job = Job {
             replica: replica.clone(),
             owner: None,
             lease: None,
@@ -428,7 +457,12 @@ impl Executor {
             grant: pipeline.grant,
             connection: None,
             may_abort: false,
+            start_deadline: get_start_deadline(pipeline.grant.deadline, arrived_at),
+            is_urgent: false,
+            is_long: false,
+            slicer: None,
         };
+        self.admission.wait_for_turn(&mut job, arrived_at).await?;
         let confirm = async {
             let generation = replica.driver.confirm_read(replica).await?;
             // After a refusal the router asks for an owner, and would wait for this task's probe.

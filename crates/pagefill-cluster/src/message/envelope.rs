@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::Instant;
 
 use crate::{
     message::{
@@ -51,6 +52,9 @@ mod tag {
     pub const LEASE_CLOCK: u32 = 4;
     pub const ERROR_CAUSE: u32 = 5;
     pub const STANDBY_CACHE_PERCENTS: u32 = 20;
+    pub const CPU_QUOTAS: u32 = 30;
+    pub const CLIENT_TIMEOUT: u32 = 31;
+    pub const RETRY_AFTER: u32 = 32;
 }
 
 /// What accompanies a message.
@@ -81,9 +85,12 @@ pub(crate) fn encode_request(header: Header, message: &Message, fields: &Message
     if header.version == version3::VERSION {
         return version3::encode_request(header, message, fields);
     }
+    let grant = message.get_grant();
+    let client_timeout = grant.and_then(|grant| Some(grant.deadline? - Instant::now()));
     let list = FieldList::default()
+        .with_field(tag::CLIENT_TIMEOUT, client_timeout)
         .with_field(tag::LEASE_TERM, fields.lease_term.as_ref())
-        .with_field(tag::TOKEN_KEY_ID, message.get_token_key_id())
+        .with_field(tag::TOKEN_KEY_ID, grant.and_then(|grant| grant.key_id))
         .with_field(tag::TIMEOUT, fields.timeout);
     encode_message(&(header, message, list))
 }
@@ -97,7 +104,11 @@ pub(crate) fn decode_request(
         return version3::decode_request(body);
     }
     let (mut message, list): (Message, FieldList) = postcard::from_bytes(body)?;
-    message.set_token_key_id(list.decode_field(tag::TOKEN_KEY_ID)?);
+    if let Some(grant) = message.get_grant_mut() {
+        grant.key_id = list.decode_field(tag::TOKEN_KEY_ID)?;
+        let client_timeout = list.decode_field(tag::CLIENT_TIMEOUT)?;
+        grant.deadline = client_timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    }
     let fields = MessageFields {
         lease_term: list.decode_field(tag::LEASE_TERM)?,
         timeout: list.decode_field(tag::TIMEOUT)?,
@@ -118,13 +129,20 @@ pub(crate) fn encode_response(
         return version3::encode_response(response, lease_clock);
     }
     let cause = response.get_error_mut().and_then(|error| error.cause);
-    let percents = match &response {
-        Response::Reply(Reply::Tenants(statuses)) => Some(Vec::from_iter(
-            statuses.iter().map(|status| status.standby_cache_percent),
-        )),
+    let retry_after = response.get_error_mut().and_then(|error| error.retry_after);
+    let (percents, cpu_quotas): (Option<Vec<_>>, Option<Vec<_>>) = match &response {
+        Response::Reply(Reply::Tenants(statuses)) => Some(
+            (statuses
+                .iter()
+                .map(|status| (status.standby_cache_percent, status.cpu_quota)))
+            .unzip(),
+        ),
         _ => None,
-    };
+    }
+    .unzip();
     let list = FieldList::default()
+        .with_field(tag::RETRY_AFTER, retry_after)
+        .with_field(tag::CPU_QUOTAS, cpu_quotas)
         .with_field(tag::STANDBY_CACHE_PERCENTS, percents)
         .with_field(tag::LEASE_CLOCK, Some(lease_clock))
         .with_field(tag::ERROR_CAUSE, cause);
@@ -148,11 +166,16 @@ pub(crate) fn decode_response(
         if let Some(error) = response.get_error_mut() {
             // A later release may have more causes. Its kind and message stand without one.
             error.cause = list.decode_field(tag::ERROR_CAUSE).unwrap_or_default();
+            error.retry_after = list.decode_field(tag::RETRY_AFTER)?;
         }
         if let Response::Reply(Reply::Tenants(statuses)) = &mut response {
             let percents: Option<Vec<_>> = list.decode_field(tag::STANDBY_CACHE_PERCENTS)?;
             for (status, percent) in statuses.iter_mut().zip(percents.unwrap_or_default()) {
                 status.standby_cache_percent = percent;
+            }
+            let cpu_quotas: Option<Vec<_>> = list.decode_field(tag::CPU_QUOTAS)?;
+            for (status, cpu_quota) in statuses.iter_mut().zip(cpu_quotas.unwrap_or_default()) {
+                status.cpu_quota = cpu_quota;
             }
         }
         list.decode_field(tag::LEASE_CLOCK)?

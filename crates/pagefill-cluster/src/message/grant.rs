@@ -1,9 +1,10 @@
-//! What a request's token permits.
+//! What a request may do, and until when.
 
 use std::time::Duration;
 
 use pagefill_sql::{Access, ClientProfile};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::transport::tls::KeyId;
 
@@ -21,6 +22,9 @@ pub struct Grant {
     /// Set by the endpoint. It reaches other servers inside the encoded requests.
     #[serde(skip)]
     pub profile: ClientProfile,
+    /// When the client stops waiting, if it has said so. It is sent as a field of the envelope.
+    #[serde(skip)]
+    pub deadline: Option<Instant>,
 }
 
 impl From<Access> for Grant {
@@ -29,6 +33,7 @@ impl From<Access> for Grant {
             access,
             issued_at_ms: None,
             key_id: None,
+            deadline: None,
             profile: ClientProfile::default(),
         }
     }

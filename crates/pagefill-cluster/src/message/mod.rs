@@ -1,6 +1,7 @@
 //! Messages between servers.
 
 pub(crate) mod baton;
+pub(crate) mod deadline;
 pub(crate) mod envelope;
 pub(crate) mod grant;
 pub(crate) mod idempotency;

@@ -2,7 +2,7 @@
 
 use std::{fmt, path::PathBuf};
 
-use pagefill_format::{Durability, Epoch, StandbyCachePercent, TenantName, Txid};
+use pagefill_format::{CpuQuota, Durability, Epoch, StandbyCachePercent, TenantName, Txid};
 use pagefill_storage::LogHead;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
@@ -70,6 +70,13 @@ pub struct TenantStatus {
         deserialize_with = "deserialize_from_json"
     )]
     pub standby_cache_percent: StandbyCachePercent,
+    /// It is a tagged field too.
+    #[serde(
+        default,
+        serialize_with = "serialize_in_json",
+        deserialize_with = "deserialize_from_json"
+    )]
+    pub cpu_quota: Option<CpuQuota>,
     pub layer_count: usize,
     /// The size in the bucket of the current layers.
     pub stored_bytes: u64,
@@ -121,6 +128,7 @@ impl TenantStatus {
             fill_error: None,
             standby_bytes: 0,
             standby_cache_percent: StandbyCachePercent::DEFAULT,
+            cpu_quota: None,
             layer_count: 0,
             stored_bytes: 0,
             size_quota_bytes: None,
@@ -143,6 +151,7 @@ impl TenantStatus {
             stored_bytes: head.stack.get_stored_bytes(),
             size_quota_bytes: head.manifest.size_quota_bytes,
             standby_cache_percent: head.manifest.standby_cache_percent.unwrap_or_default(),
+            cpu_quota: head.manifest.cpu_quota,
             ..Self::new_unopened(name)
         }
     }

@@ -28,13 +28,15 @@ pub(super) fn encode_request(header: Header, message: &Message, fields: &Message
         header,
         message,
         &fields.lease_term,
-        message.get_token_key_id(),
+        message.get_grant().and_then(|grant| grant.key_id),
     ))
 }
 
 pub(super) fn decode_request(body: &[u8]) -> postcard::Result<(Message, MessageFields)> {
     let (mut message, lease_term, key_id): (Message, _, _) = postcard::from_bytes(body)?;
-    message.set_token_key_id(key_id);
+    if let Some(grant) = message.get_grant_mut() {
+        grant.key_id = key_id;
+    }
     Ok((
         message,
         MessageFields {

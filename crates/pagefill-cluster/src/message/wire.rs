@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    message::{GroupReply, GroupRequest, Reply, Request, TenantRequest},
+    message::{GroupReply, GroupRequest, Reply, Request, TenantRequest, grant::Grant},
     placement::Load,
     transport::{CallError, tls::KeyId},
 };
@@ -74,7 +74,7 @@ pub(crate) enum Response {
 }
 
 impl Message {
-    pub fn get_token_key_id(&self) -> Option<KeyId> {
+    pub fn get_grant(&self) -> Option<&Grant> {
         let Self::Request(Request::Tenant(_, request) | Request::Relay(_, _, request)) = self
         else {
             return None;
@@ -82,19 +82,20 @@ impl Message {
         match &**request {
             TenantRequest::Read { pipeline, .. }
             | TenantRequest::Execute { pipeline, .. }
-            | TenantRequest::ExecuteWithKey { pipeline, .. } => pipeline.grant.key_id,
+            | TenantRequest::ExecuteWithKey { pipeline, .. } => Some(&pipeline.grant),
             _ => None,
         }
     }
 
-    pub fn set_token_key_id(&mut self, key_id: Option<KeyId>) {
+    pub fn get_grant_mut(&mut self) -> Option<&mut Grant> {
         if let Self::Request(Request::Tenant(_, request) | Request::Relay(_, _, request)) = self
             && let TenantRequest::Read { pipeline, .. }
             | TenantRequest::Execute { pipeline, .. }
             | TenantRequest::ExecuteWithKey { pipeline, .. } = &mut **request
         {
-            pipeline.grant.key_id = key_id;
+            return Some(&mut pipeline.grant);
         }
+        None
     }
 }
 

@@ -181,6 +181,7 @@ impl Node {
         process.spawn(self.collector.clone().run_sweeps());
         process.spawn(self.collector.clone().run_closed_tenant_collection());
         process.spawn(self.settings.clone().run_settings_refresh());
+        process.spawn(self.executor.admission.clone().run_scheduler());
         process.spawn(self.meter.clone().run_metering());
         process.spawn(self.registration.clone().run_key_checks());
     }

@@ -11,7 +11,13 @@ use tokio::time::Instant;
 use crate::{
     error::{ErrorKind, RequestError},
     execution::metering::is_spool_read,
-    message::{Pipeline, Reply, grant::Grant, route::Route, workload::ParsedPipeline},
+    message::{
+        Pipeline, Reply,
+        deadline::{report_missed_deadline, run_until_deadline},
+        grant::Grant,
+        route::Route,
+        workload::ParsedPipeline,
+    },
     node::Node,
 };
 
@@ -24,9 +30,12 @@ impl Node {
         known_route: Option<Route>,
     ) -> Result<Reply, RequestError> {
         let (arrived_at, is_spool_read) = (Instant::now(), is_spool_read(&pipeline));
+        let deadline = pipeline.grant.deadline;
         // Pinned here, as each future that took it by value would hold a copy.
         let read = pin!(self.executor.handle_read(tenant, pipeline, known_route));
-        let result = self.replication.run_with_store(read).await;
+        let result =
+            run_until_deadline(deadline, pin!(self.replication.run_with_store(read))).await;
+        let result = result.unwrap_or_else(|| Err(report_missed_deadline()));
         (self.meter).record_request(tenant, arrived_at, is_spool_read, result)
     }
 

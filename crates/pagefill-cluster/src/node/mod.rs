@@ -261,6 +261,15 @@ impl Node {
         self.router.send_heartbeat(tenant, baton).await
     }
 
+    /// Returns the refusal that the tenant's next request on a new stream would get for lack of CPU.
+    /// A caller can then spare itself the parsing of that request.
+    pub fn refuse_early(
+        &self,
+        tenant: &TenantName,
+    ) -> Option<futures::future::BoxFuture<'static, RequestError>> {
+        self.executor.refuse_early(tenant)
+    }
+
     /// Answers a message from another server's `Transport::call`.
     ///
     /// A transport calls this in the order in which messages arrive, and may poll the futures in any order.

@@ -438,6 +438,11 @@ impl LeaseGrantor {
         })
     }
 
+    /// Returns whether an attempt may have been delivered, and has not been answered.
+    pub fn has_unanswered_attempt(&self) -> bool {
+        !self.receivers.lock().is_empty()
+    }
+
     /// Returns once no attempt that went unanswered can change anything any more.
     pub async fn wait_for_expiry(self) {
         let has_local_relay = self.has_local_relay.load(Relaxed);

@@ -1,5 +1,7 @@
 //! Takes a client's request to a server that can answer it, through any failure on the way.
 
+use std::{pin::pin, time::Duration};
+
 use bytes::Bytes;
 use pagefill_format::TenantName;
 use pagefill_sql::Intent;
@@ -8,12 +10,18 @@ use tokio::time::Instant;
 use crate::{
     error::{ErrorKind, RequestError},
     message::{
-        Pipeline, Reply, TenantRequest, grant::Grant, route::Route, workload::ParsedPipeline,
+        Pipeline, Reply, TenantRequest,
+        deadline::{report_missed_deadline, run_until_deadline},
+        grant::Grant,
+        route::Route,
+        workload::ParsedPipeline,
     },
     peers::request_lease::LeaseGrantor,
     routing::{Router, crash_limit::TrackedSql, rounds::Rounds},
 };
 
+/// The owner answers at the deadline too, and unlike a router it knows whether a write has committed.
+const OWNER_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
 impl Router {
@@ -94,8 +102,15 @@ impl Router {
         let is_read = baton.stream.is_none()
             && intent == Intent::ReadOnly
             && parsed.key.is_none_or(|key| key.allows_plain_read());
-        if is_read && let Some(body) = self.route_read(tenant, &pipeline, &sql).await? {
-            return Ok(body);
+        if is_read {
+            let read = run_until_deadline(
+                grant.deadline,
+                pin!(self.route_read(tenant, &pipeline, &sql)),
+            )
+            .await;
+            if let Some(body) = read.ok_or_else(report_missed_deadline)?? {
+                return Ok(body);
+            }
         }
         // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
         let stream_epoch = baton.stream.map(|(epoch, _)| epoch);
@@ -105,11 +120,25 @@ impl Router {
                 .get_route(tenant)
                 .map(|route| route.position.epoch)
         {
-            self.request_owner(tenant, None, false).await?;
+            let lookup = pin!(self.request_owner(tenant, None, false));
+            (run_until_deadline(grant.deadline, lookup).await)
+                .ok_or_else(report_missed_deadline)??;
         }
         let grantor = LeaseGrantor::new(&self.peers);
         let key = parsed.prepare_key(grant).await;
-        let mut result = (self.send_pipeline(tenant, &sql, &grantor, &pipeline, key)).await;
+        let deadline = grant
+            .deadline
+            .map(|deadline| deadline + OWNER_REPLY_TIMEOUT);
+        let result = run_until_deadline(
+            deadline,
+            pin!(self.send_pipeline(tenant, &sql, &grantor, &pipeline, key)),
+        )
+        .await;
+        let mut result = result.unwrap_or_else(|| match grantor.has_unanswered_attempt() {
+            true => Err(ErrorKind::OutcomeUnknown
+                .with_message("the request's deadline passed before its server answered")),
+            false => Err(report_missed_deadline()),
+        });
         if (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::KeyRefused) {
             // The client's next key takes its position from the route.
             _ = self.request_owner(tenant, None, false).await;

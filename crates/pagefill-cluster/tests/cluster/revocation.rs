@@ -19,6 +19,7 @@ use tempfile::TempDir;
 use crate::support::{Network, execute_sql, start_cluster};
 
 const TOKEN_GRANT: Grant = Grant {
+    deadline: None,
     access: Access::ReadWrite,
     issued_at_ms: Some(1),
     key_id: None,

@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use pagefill_cluster::{Node, Operation, TenantStatus};
-use pagefill_format::{Durability, Epoch, StandbyCachePercent, TenantName, Txid};
+use pagefill_format::{CpuQuota, Durability, Epoch, StandbyCachePercent, TenantName, Txid};
 use pagefill_storage::{InitialSettings, RestoreTarget};
 use serde::{Deserialize, Deserializer, de::Error};
 use serde_json::Value;
@@ -101,6 +101,8 @@ struct TenantFields {
     size_quota: Option<Option<u64>>,
     #[serde(default, deserialize_with = "deserialize_standby_cache_percent")]
     standby_cache_percent: Option<StandbyCachePercent>,
+    #[serde(default, deserialize_with = "deserialize_cpu_quota")]
+    cpu_quota: Option<Option<CpuQuota>>,
     seed: Option<Seed>,
 }
 
@@ -156,6 +158,19 @@ fn deserialize_standby_cache_percent<'de, D: Deserializer<'de>>(
     percent.map(Some).map_err(D::Error::custom)
 }
 
+/// Accepts a number of cores, a text such as `"500m"`, or `null` or `"none"` for no quota.
+fn deserialize_cpu_quota<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<CpuQuota>>, D::Error> {
+    let quota = match Value::deserialize(deserializer)? {
+        Value::Null => return Ok(Some(None)),
+        Value::String(text) if text.trim().eq_ignore_ascii_case("none") => return Ok(Some(None)),
+        Value::String(text) => text.parse(),
+        value => value.to_string().parse(),
+    };
+    Ok(Some(Some(quota.map_err(D::Error::custom)?)))
+}
+
 async fn create_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<TenantFields>,
@@ -163,6 +178,7 @@ async fn create_tenant(
     let settings = InitialSettings {
         durability: body.durability,
         size_quota_bytes: body.size_quota.flatten(),
+        cpu_quota: body.cpu_quota.flatten(),
         standby_cache_percent: body.standby_cache_percent.unwrap_or_default(),
     };
     let seed = match body.seed {
@@ -187,6 +203,7 @@ async fn update_tenant(
         durability,
         size_quota,
         standby_cache_percent,
+        cpu_quota,
         seed,
     } = body;
     if seed.is_some() {
@@ -194,9 +211,13 @@ async fn update_tenant(
             "`seed` applies only to a new tenant; use PUT",
         ));
     }
-    if durability.is_none() && size_quota.is_none() && standby_cache_percent.is_none() {
+    if durability.is_none()
+        && size_quota.is_none()
+        && cpu_quota.is_none()
+        && standby_cache_percent.is_none()
+    {
         return Err(ApiError::invalid_request(
-            "the body must have `durability`, `size_quota` or `standby_cache_percent`",
+            "the body must have `durability`, `size_quota`, `cpu_quota` or `standby_cache_percent`",
         ));
     }
     if let Some(size_quota_bytes) = size_quota {
@@ -204,6 +225,10 @@ async fn update_tenant(
             .set_size_quota(&tenant, size_quota_bytes)
             .await?;
         tracing::info!(%tenant, size_quota_bytes, "set size quota");
+    }
+    if let Some(cpu_quota) = cpu_quota {
+        node.tenants.set_cpu_quota(&tenant, cpu_quota).await?;
+        tracing::info!(%tenant, ?cpu_quota, "set CPU quota");
     }
     if let Some(percent) = standby_cache_percent {
         (node.tenants.set_standby_cache_percent(&tenant, percent)).await?;

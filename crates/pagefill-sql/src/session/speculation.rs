@@ -52,7 +52,7 @@ impl Session {
         let counters = self.get_counters();
         let executor = &mut self.executor;
         executor.access = Access::ReadWrite;
-        executor.sandbox.lock().pacer = Default::default();
+        executor.sandbox.lock().progress.reset_steps();
         executor.sandbox.lock().should_stop = Some(should_stop.clone());
         let mut has_written = false;
         stored.visit_statements(requests, |sql, stmt| {

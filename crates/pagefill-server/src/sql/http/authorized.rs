@@ -10,12 +10,13 @@ use serde::de::DeserializeOwned;
 
 use super::keys::parse_key;
 use super::refused_drivers::identify_driver;
+use super::scheduling::{may_refuse_unparsed, parse_deadline};
 use crate::buffer_budget::Reservation;
 use crate::request_body::read_body;
 use crate::sql::MAX_REQUEST_BYTES;
 use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
-use crate::{AppState, get_bearer_token};
+use crate::{ApiError, AppState, get_bearer_token};
 
 /// A request of a supported client, whose token was checked before and after its body was read.
 pub(super) struct Authorized<T> {
@@ -48,6 +49,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         let authorize =
             || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
         let access = authorize()?.access;
+        let deadline = parse_deadline(&parts.headers);
         let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);
         let json = read_body(body, MAX_REQUEST_BYTES, |length| {
             let buffers = &state.backend.buffers;
@@ -64,6 +66,12 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
             return Err(driver.create_response(&parts, &json).into());
         }
         let key = parse_key(parts.uri.path(), &parts.headers, &json, access)?;
+        // An earlier copy of a request with a key may have been applied.
+        if key.is_none() && may_refuse_unparsed(&json)
+            && let Some(refusal) = state.backend.backend.refuse_early(&tenant)
+        {
+            return Err(ApiError::from(refusal.await).into());
+        }
         let body = parse_json(json).await?;
         let profile = match parts.headers.contains_key(CLIENT_HEADER) {
             true => ClientProfile::Native,
@@ -71,6 +79,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         };
         let grant = Grant {
             profile,
+            deadline: deadline?,
             ..authorize()?
         };
         Ok(Self {

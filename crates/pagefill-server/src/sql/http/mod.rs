@@ -7,6 +7,7 @@ mod keys;
 mod pipeline;
 mod refusal_log;
 mod refused_drivers;
+mod scheduling;
 mod v1;
 
 use axum::Router;

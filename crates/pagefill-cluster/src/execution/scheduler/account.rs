@@ -1,0 +1,188 @@
+//! What a tenant's requests have cost, which predicts the cost of its next one before that is parsed.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use pagefill_format::{CpuQuota, Epoch};
+use pagefill_runtime::{Demand, TenantId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::execution::scheduler::{Refusal, quota::QuotaBucket};
+
+/// A longer run belongs on a blocking thread, and needs a core. Inline, it is aborted.
+pub(crate) const MAX_SHORT_RUN: Duration = Duration::from_micros(300);
+/// A run that has used this much CPU time lets the next waiter have its core.
+pub(crate) const TIME_SLICE: Duration = Duration::from_millis(10);
+/// The CPU time of a request outside SQLite.
+const READ_OVERHEAD: Duration = Duration::from_micros(30);
+const WRITE_OVERHEAD: Duration = Duration::from_micros(100);
+/// The weight of the newest run in each mean.
+const SAMPLE_WEIGHT: f32 = 0.25;
+/// A call that no hook can interrupt has blocked a worker thread. It may do so for 1 part in this many.
+const OVERRUN_PENALTY_FACTOR: u32 = 20;
+/// This many of a tenant's requests are urgent once a server begins to answer for it.
+const FIRST_ANSWER_COUNT: u32 = 4;
+/// A follower that has had no request for this long begins anew.
+const FOLLOWER_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) fn get_overhead(may_write: bool) -> Duration {
+    if may_write {
+        WRITE_OVERHEAD
+    } else {
+        READ_OVERHEAD
+    }
+}
+
+/// The first epoch of this server's ownership, or `None` on a follower.
+pub(crate) type Role = Option<Epoch>;
+
+struct Costs {
+    quota: QuotaBucket,
+    /// The role in which the last request ran, how many have, and when that one did.
+    answers: Option<(Role, u32, Instant)>,
+    short_cost: Duration,
+    long_cost: Duration,
+    long_fraction: f32,
+    inline_paused_until: Option<Instant>,
+}
+
+pub(crate) struct Account {
+    id: TenantId,
+    costs: Mutex<Costs>,
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        static ACCOUNT_COUNT: AtomicU64 = AtomicU64::new(0);
+        let costs = Costs {
+            quota: QuotaBucket::default(),
+            answers: None,
+            short_cost: Duration::ZERO,
+            long_cost: TIME_SLICE / 4,
+            long_fraction: 0.0,
+            inline_paused_until: None,
+        };
+        Self {
+            id: ACCOUNT_COUNT.fetch_add(1, Relaxed),
+            costs: costs.into(),
+        }
+    }
+}
+
+impl Costs {
+    fn count_answers(&self, role: Role) -> u32 {
+        let is_current = |(last_role, _, time): &(Role, u32, Instant)| {
+            *last_role == role && (role.is_some() || time.elapsed() < FOLLOWER_IDLE_TIMEOUT)
+        };
+        self.answers
+            .filter(is_current)
+            .map_or(0, |(_, count, _)| count)
+    }
+}
+
+impl Account {
+    /// Returns whether the next request is one of the first since a failover, a move or an open.
+    pub fn awaits_first_answer(&self, role: Role) -> bool {
+        self.costs.lock().count_answers(role) < FIRST_ANSWER_COUNT
+    }
+
+    /// Like `awaits_first_answer`, and counts the request.
+    pub fn count_request(&self, role: Role, now: Instant) -> bool {
+        let mut costs = self.costs.lock();
+        let count = costs.count_answers(role);
+        costs.answers = Some((role, count.saturating_add(1), now));
+        count < FIRST_ANSWER_COUNT
+    }
+
+    pub fn check_quota(&self, quota: Option<CpuQuota>) -> Result<(), Refusal> {
+        let mut costs = self.costs.lock();
+        costs.quota.set_quota(quota);
+        costs.quota.check_delay()
+    }
+
+    /// Returns how long the tenant had to wait before this charge.
+    pub fn charge_quota(&self, cpu_time: Duration) -> Duration {
+        let mut costs = self.costs.lock();
+        let delay = costs.quota.get_delay();
+        costs.quota.charge_cpu_time(cpu_time);
+        delay
+    }
+
+    /// Returns a demand whose cost only orders it among other tenants' demands for the same resource.
+    pub fn create_demand(&self, unit_count: u64) -> Demand {
+        Demand {
+            tenant: self.id,
+            unit_count,
+            cost: TIME_SLICE,
+            is_urgent: false,
+        }
+    }
+
+    pub fn create_turn_demand(&self, may_write: bool) -> Demand {
+        let cost = self.costs.lock().short_cost + get_overhead(may_write);
+        Demand {
+            cost,
+            ..self.create_demand(cost.as_micros() as u64)
+        }
+    }
+
+    pub fn create_core_demand(&self) -> Demand {
+        Demand {
+            cost: self.costs.lock().long_cost,
+            ..self.create_demand(1)
+        }
+    }
+
+    /// Returns whether most recent runs were long.
+    pub fn expects_long_run(&self) -> bool {
+        self.costs.lock().long_fraction > 0.5
+    }
+
+    pub fn may_run_inline(&self) -> bool {
+        let costs = self.costs.lock();
+        costs.long_fraction <= 0.5
+            && costs
+                .inline_paused_until
+                .is_none_or(|end| end <= Instant::now())
+    }
+
+    pub fn record_inline_overrun(&self, duration: Duration) {
+        self.costs.lock().inline_paused_until =
+            Some(Instant::now() + duration * OVERRUN_PENALTY_FACTOR);
+    }
+
+    /// Records a run that has finished, and was charged `charged_time` while it ran.
+    pub fn record_run(&self, cpu_time: Duration, charged_time: Duration) {
+        let (costs, is_long) = (&mut *self.costs.lock(), cpu_time > MAX_SHORT_RUN);
+        costs
+            .quota
+            .charge_cpu_time(cpu_time.saturating_sub(charged_time));
+        costs.long_fraction += SAMPLE_WEIGHT * (f32::from(is_long) - costs.long_fraction);
+        let mean = if is_long {
+            &mut costs.long_cost
+        } else {
+            &mut costs.short_cost
+        };
+        *mean = mean.mul_f32(1.0 - SAMPLE_WEIGHT) + cpu_time.min(TIME_SLICE).mul_f32(SAMPLE_WEIGHT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn occasional_long_run_does_not_end_inline_runs() {
+        let account = Account::default();
+        for cost_us in [20, 20, 20, 5_000_000].repeat(10) {
+            account.record_run(Duration::from_micros(cost_us), Duration::ZERO);
+            assert!(account.may_run_inline());
+        }
+        (0..3).for_each(|_| account.record_run(TIME_SLICE, Duration::ZERO));
+        assert!(account.expects_long_run() && !account.may_run_inline());
+        assert!(account.create_core_demand().cost <= TIME_SLICE);
+    }
+}

@@ -1,0 +1,156 @@
+//! Makes SQL on a blocking thread share the cores, and stops it once nobody waits for its result.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pagefill_sql::Pacer;
+use pagefill_storage::block_on;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    execution::{
+        metering::read_thread_cpu_time,
+        scheduler::{
+            Permit, Resource, Scheduler,
+            account::{Account, MAX_SHORT_RUN, TIME_SLICE},
+        },
+    },
+    peers::request_lease::RequestLease,
+};
+
+#[derive(Default)]
+struct State {
+    core: Option<Permit>,
+    /// The thread's CPU time when the slice began. Without a core, a slice is a short run.
+    slice_start: Option<Duration>,
+    next_check: Option<Instant>,
+    charged_time: Duration,
+    is_interrupted: bool,
+    /// A pipeline that has committed runs to its end.
+    has_committed: bool,
+}
+
+/// Belongs to one run of a job.
+pub(crate) struct TimeSlicer {
+    scheduler: Arc<Scheduler>,
+    account: Arc<Account>,
+    deadline: Option<Instant>,
+    lease: Option<Arc<RequestLease>>,
+    is_dropped: AtomicBool,
+    state: Mutex<State>,
+}
+
+/// Stops the run when the future that waits for it is dropped.
+pub(crate) struct RunGuard(pub Arc<TimeSlicer>);
+
+impl Drop for RunGuard {
+    fn drop(&mut self) {
+        self.0.is_dropped.store(true, Relaxed);
+    }
+}
+
+impl TimeSlicer {
+    pub fn new(
+        scheduler: Arc<Scheduler>,
+        account: Arc<Account>,
+        deadline: Option<Instant>,
+        lease: Option<Arc<RequestLease>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            scheduler,
+            account,
+            deadline,
+            lease,
+            is_dropped: false.into(),
+            state: Mutex::default(),
+        })
+    }
+
+    /// Gives the run its first core before it begins.
+    pub fn set_core(&self, core: Permit) {
+        self.state.lock().core = Some(core);
+    }
+
+    /// Returns the CPU time for which the tenant's quota has been charged.
+    pub fn get_charged_time(&self) -> Duration {
+        self.state.lock().charged_time
+    }
+
+    /// Returns whether the run was stopped. It has then committed nothing.
+    pub fn is_interrupted(&self) -> bool {
+        self.state.lock().is_interrupted
+    }
+
+    /// Returns false, from then on, once the run is abandoned before its first commit.
+    pub fn check_caller(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_interrupted |= !state.has_committed
+            && (self.is_dropped.load(Relaxed)
+                || self
+                    .deadline
+                    .is_some_and(|deadline| deadline <= Instant::now())
+                || self
+                    .lease
+                    .as_ref()
+                    .is_some_and(|lease| lease.is_cancelled()));
+        !state.is_interrupted
+    }
+
+    fn renew_slice(&self) {
+        let (mut state, cpu_time) = (self.state.lock(), read_thread_cpu_time());
+        let used_time = cpu_time - *state.slice_start.get_or_insert(cpu_time);
+        if used_time < state.core.as_ref().map_or(MAX_SHORT_RUN, |_| TIME_SLICE) {
+            return;
+        }
+        let mut demand = self.account.create_core_demand();
+        if state.core.take().is_some() {
+            demand.cost = TIME_SLICE;
+        }
+        state.charged_time += used_time;
+        drop(state);
+        let quota_delay = self.account.charge_quota(used_time);
+        let core = block_on(async {
+            let resume_at = Instant::now() + quota_delay;
+            while Instant::now() < resume_at && self.check_caller() {
+                sleep_until(resume_at.min(Instant::now() + TIME_SLICE)).await;
+            }
+            self.scheduler.wait_for_permit(Resource::Core, demand).await
+        });
+        let mut state = self.state.lock();
+        (state.core, state.slice_start) = (Some(core), Some(read_thread_cpu_time()));
+    }
+}
+
+impl Pacer for TimeSlicer {
+    fn pace(&self) -> bool {
+        {
+            // The thread's CPU clock costs a system call, so it is read less often than this one.
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            if state.is_interrupted || state.next_check.is_some_and(|time| now < time) {
+                return !state.is_interrupted;
+            }
+            state.next_check = Some(now + MAX_SHORT_RUN);
+        }
+        self.check_caller() && {
+            self.renew_slice();
+            true
+        }
+    }
+
+    fn release_core(&self) {
+        let mut state = self.state.lock();
+        (state.core, state.slice_start) = (None, None);
+    }
+
+    fn begin_commit(&self) -> bool {
+        let may_commit = self.check_caller();
+        self.state.lock().has_committed |= may_commit;
+        may_commit
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides which requests a queue refuses, by the delay that they would have. It does no I/O and reads no clock.
+//!
+//! A request is refused when it arrives, so a refusal is fast. A burst is accepted whole, and its
+//! requests are dropped later only if further arrivals show that the overload lasts.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A request that is predicted to wait longer is refused.
+const TARGET_DELAY: Duration = Duration::from_millis(40);
+/// Once a queue that was empty has passed the target, it accepts requests for this much longer.
+const BURST_INTERVAL: Duration = Duration::from_millis(30);
+const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
+/// For each refused arrival, one request that has waited this long is dropped.
+const MAX_DELAY: Duration = Duration::from_millis(75);
+/// The service rate is a mean over about this much time with a queue.
+const RATE_INTERVAL: Duration = Duration::from_millis(200);
+/// A longer gap between grants is a pause of the process, and says nothing about its rate.
+const MAX_SERVICE_GAP: Duration = Duration::from_millis(50);
+
+pub struct DelayControl {
+    /// A shorter queue refuses nothing: a few clients with slow requests are not an overload.
+    min_waiter_count: usize,
+    /// Decaying sums over the grants to waiters, in seconds.
+    served_cost: f64,
+    service_time: f64,
+    /// The last grant, or the arrival at an empty queue.
+    service_start: Option<Instant>,
+    over_target_since: Option<Instant>,
+    drop_credit: usize,
+}
+
+impl DelayControl {
+    /// Until it has measured more, it expects `core_count` seconds of cost to be served each second.
+    pub fn new(core_count: usize, min_waiter_count: usize) -> Self {
+        let service_time = TARGET_DELAY.as_secs_f64() / 4.0;
+        Self {
+            min_waiter_count,
+            served_cost: service_time * core_count as f64,
+            service_time,
+            service_start: None,
+            over_target_since: None,
+            drop_credit: 0,
+        }
+    }
+
+    pub fn is_short_queue(&self, waiter_count: usize) -> bool {
+        waiter_count < self.min_waiter_count
+    }
+
+    /// Fails with the predicted delay if a request that has `cost_ahead` before it must be refused.
+    pub fn check_arrival(
+        &mut self,
+        cost_ahead: Duration,
+        waiter_count: usize,
+        now: Instant,
+    ) -> Result<(), Duration> {
+        let delay = cost_ahead.mul_f64(self.service_time / self.served_cost);
+        if self.is_short_queue(waiter_count) || delay <= TARGET_DELAY {
+            return Ok(());
+        }
+        if now - *self.over_target_since.get_or_insert(now) < BURST_INTERVAL
+            && delay < MAX_BURST_DELAY
+        {
+            return Ok(());
+        }
+        self.drop_credit = waiter_count.min(self.drop_credit + 1);
+        Err(delay)
+    }
+
+    pub fn record_wait(&mut self, now: Instant) {
+        self.service_start.get_or_insert(now);
+    }
+
+    /// Returns whether the next waiter is refused. `waiter_count` others remain.
+    pub fn should_drop(&mut self, delay: Duration, waiter_count: usize) -> bool {
+        let should_drop =
+            self.drop_credit > 0 && delay > MAX_DELAY && !self.is_short_queue(waiter_count);
+        self.drop_credit -= usize::from(should_drop);
+        should_drop
+    }
+
+    /// Records a grant to a waiter.
+    pub fn record_grant(&mut self, cost: Duration, now: Instant) {
+        let gap = (now - self.service_start.replace(now).unwrap_or(now)).min(MAX_SERVICE_GAP);
+        let decay = 1.0 - gap.div_duration_f64(RATE_INTERVAL);
+        self.served_cost = self.served_cost * decay + cost.as_secs_f64().max(1e-6);
+        self.service_time = self.service_time * decay + gap.as_secs_f64();
+    }
+
+    pub fn record_empty_queue(&mut self) {
+        (self.service_start, self.over_target_since, self.drop_credit) = (None, None, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const COST: Duration = Duration::from_millis(2);
+
+    /// Serves one request in each `service_ms`, and returns the delays of the served and of the refused.
+    fn simulate_queue(
+        service_ms: u64,
+        count_arrivals: impl Fn(u64) -> usize,
+    ) -> [Vec<Duration>; 2] {
+        let (mut control, start) = (DelayControl::new(1, 8), Instant::now());
+        let (mut queue, mut served, mut refused) = (VecDeque::new(), Vec::new(), Vec::new());
+        for time_ms in 0..10_000 {
+            let now = start + Duration::from_millis(time_ms);
+            for _ in 0..count_arrivals(time_ms) {
+                match control.check_arrival(COST * queue.len() as u32, queue.len(), now) {
+                    Ok(()) => queue.push_back(now),
+                    Err(_) => refused.push(Duration::ZERO),
+                }
+                control.record_wait(now);
+            }
+            while time_ms % service_ms == 0
+                && let Some(arrived_at) = queue.pop_front()
+            {
+                if !control.should_drop(now - arrived_at, queue.len()) {
+                    control.record_grant(COST, now);
+                    served.push(now - arrived_at);
+                    break;
+                }
+                refused.push(now - arrived_at);
+            }
+            if queue.is_empty() {
+                control.record_empty_queue();
+            }
+        }
+        [served, refused]
+    }
+
+    fn get_99th_percentile(mut delays: Vec<Duration>) -> Duration {
+        delays.sort();
+        delays[delays.len() * 99 / 100]
+    }
+
+    #[test]
+    fn lasting_overload_keeps_the_server_busy_and_the_delay_short() {
+        // At 6 ms the server is three times slower than the costs say.
+        for (service_ms, arrival_count) in [(2, 1), (2, 5), (6, 1)] {
+            let [served, refused] = simulate_queue(service_ms, |_| arrival_count);
+            assert_eq!(served.len() as u64, 10_000u64.div_ceil(service_ms));
+            assert!(get_99th_percentile(served) < Duration::from_millis(100));
+            assert_eq!(get_99th_percentile(refused), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn repeated_bursts_are_served_whole() {
+        let [served, refused] =
+            simulate_queue(2, |time_ms| if time_ms % 1000 < 20 { 20 } else { 0 });
+        assert_eq!((served.len(), refused.len()), (4000, 0));
+    }
+
+    #[test]
+    fn few_slow_requests_are_not_refused() {
+        let [served, refused] = simulate_queue(1000, |time_ms| {
+            usize::from(time_ms % 200 == 0 && time_ms < 1500)
+        });
+        assert_eq!((served.len(), refused.len()), (8, 0));
+    }
+}
