@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use pagefill_runtime::{Demand, LimitScope};
 use pagefill_sqlite::Workload;
 use tokio::time::{Instant, sleep};
@@ -209,7 +209,7 @@ impl Admission {
     }
 
     /// Waits for the first time slice of a job that is expected to be long.
-    pub(super) async fn acquire_core(&self, claim: &Claim) -> Result<Permit, Refusal> {
+    async fn acquire_core(&self, claim: &Claim) -> Result<Permit, Refusal> {
         let account = claim.replica.get_account();
         let demand = Demand {
             is_urgent: claim.is_urgent,
@@ -225,7 +225,28 @@ impl Admission {
         .await
     }
 
-    pub(super) async fn acquire_thread(&self, claim: &Claim, resource: Resource) -> Permit {
+    /// Returns a thread and, if the job `is_long`, a core. A backlog waits for the core, whose queue
+    /// refuses by delay. No core is held during a wait for a thread.
+    pub(super) async fn acquire_run_permits(
+        &self,
+        claim: &Claim,
+        is_long: bool,
+    ) -> Result<(Permit, Option<Permit>), Refusal> {
+        let mut core = OptionFuture::from(is_long.then(|| self.acquire_core(claim)))
+            .await
+            .transpose()?;
+        let mut thread = pin!(self.acquire_thread(claim, Resource::Thread));
+        let thread = match thread.as_mut().now_or_never() {
+            Some(thread) => thread,
+            None => {
+                core = None;
+                thread.await
+            }
+        };
+        Ok((thread, core))
+    }
+
+    async fn acquire_thread(&self, claim: &Claim, resource: Resource) -> Permit {
         let demand = Demand {
             is_urgent: claim.is_urgent,
             ..claim.replica.get_account().create_demand(1)

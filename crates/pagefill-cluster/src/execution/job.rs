@@ -22,10 +22,7 @@ use crate::{
         Executor,
         keys::RequestName,
         metering::read_thread_cpu_time,
-        scheduler::{
-            Refusal, Resource,
-            time_slicer::{RunGuard, TimeSlicer},
-        },
+        scheduler::time_slicer::{RunGuard, TimeSlicer},
         write_admission::WriteChecks,
     },
     message::{
@@ -353,16 +350,13 @@ impl Executor {
             Some((owner, _)) => owner.run_write_job(job).await?,
             None => {
                 let is_long = job.is_long || account.expects_long_run();
-                let acquire_permits = async {
-                    let thread = admission.acquire_thread(&claim, Resource::Thread).await;
-                    if is_long {
-                        slicer.set_core(admission.acquire_core(&claim).await?);
-                    }
-                    Ok::<_, Refusal>(thread)
-                };
+                let acquire_permits = admission.acquire_run_permits(&claim, is_long);
                 let thread = match needs_permits {
                     true => match limit_wait(deadline, acquire_permits).await? {
-                        Ok(thread) => Some(thread),
+                        Ok((thread, core)) => {
+                            slicer.set_core(core);
+                            Some(thread)
+                        }
                         Err(refusal) => return Err(refusal.report().await),
                     },
                     false => None,

@@ -63,6 +63,7 @@ async fn tokens_are_revoked_at_both_levels() {
         let after = node.status.get_tenant_status(tenant).await.unwrap();
         assert_eq!(after.owner, before.witness);
         let grant = Grant {
+            deadline: None,
             key_id: None,
             profile: pagefill_sql::ClientProfile::Hrana,
             access: Access::ReadOnly,

@@ -41,6 +41,7 @@ mod registration;
 mod restore_in_place;
 mod revocation;
 mod routing;
+mod scheduling;
 mod short_faults;
 mod silent_routers;
 mod slow_open;

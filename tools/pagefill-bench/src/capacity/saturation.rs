@@ -1,9 +1,10 @@
 //! Goodput and refusals beyond capacity, and the neighbours of a tenant with many busy clients.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use pagefill_testkit::{Statement, Value};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -19,8 +20,9 @@ use crate::traffic::{Outcome, Sample, generate_arrivals, sleep_until_precisely};
 /// A statement that counts this far takes several milliseconds, so one client can offer ten times the capacity.
 const ITERATION_COUNT: i64 = 50_000;
 const CAPACITY_CLIENTS_PER_SERVER: usize = 8;
+const WARM_UP_REQUEST_COUNT: usize = 5;
 const NOISY_CLIENT_COUNT: usize = 64;
-const NEIGHBOUR_READ_RATE: f64 = 100.0;
+const NEIGHBOUR_READ_RATE: f64 = 200.0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
@@ -52,26 +54,43 @@ async fn send_busy_request(connection: &HranaConnection, start: Instant) -> (Sam
     (Sample::finish(start, outcome), is_refused)
 }
 
-/// Has each client send busy requests in a closed loop, to a random one of `connections` each time.
-async fn run_busy_clients(
-    connections: &[HranaConnection],
+/// Has each client call `send` in a closed loop. A refused client sends again at once.
+async fn run_closed_loop<F: Future<Output = (Sample, bool)> + Send>(
     client_count: usize,
     duration: Duration,
-) -> Vec<Sample> {
+    send: impl Fn() -> F + Clone + Send + 'static,
+) -> Vec<(Sample, bool)> {
     let deadline = Instant::now() + duration;
     let mut tasks = JoinSet::new();
     for _ in 0..client_count {
-        let connections = connections.to_vec();
+        let send = send.clone();
         tasks.spawn(async move {
-            let mut samples = Vec::new();
+            let mut results = Vec::new();
             while Instant::now() < deadline {
-                let connection = &connections[fastrand::usize(..connections.len())];
-                samples.push(send_busy_request(connection, Instant::now()).await.0);
+                let request = send();
+                results.push(request.await);
             }
-            samples
+            results
         });
     }
-    tasks.join_all().await.concat()
+    tasks.join_all().await.into_iter().flatten().collect()
+}
+
+/// Adds the rows of the refused and of the other requests. Returns the number of correct answers.
+fn add_results(report: &mut Report, name: &str, results: Vec<(Sample, bool)>) -> f64 {
+    let mut accepted = Vec::new();
+    for (mut sample, is_refused) in results {
+        if is_refused {
+            // The row shows the time to a refusal, which an error would make infinite.
+            sample.outcome = Outcome::Correct;
+            report.add_samples(&format!("{name}, refused"), [sample]);
+        } else {
+            accepted.push(sample);
+        }
+    }
+    let correct_count = count_correct(&accepted);
+    report.add_samples(&format!("{name}, not refused"), accepted);
+    correct_count
 }
 
 /// Runs `send` for each arrival of a Poisson process.
@@ -95,42 +114,47 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
 
     let connect = |rank| cluster.connect_hrana(rank, fastrand::usize(..SERVER_COUNT));
     let connections: Vec<_> = (0..cluster.tenants.len()).map(connect).collect();
+    // A tenant's first requests open its connections, and teach its server what they cost.
+    let warm_up = connections.iter().map(async |connection| {
+        for _ in 0..WARM_UP_REQUEST_COUNT {
+            send_busy_request(connection, Instant::now()).await;
+        }
+    });
+    stream::iter(warm_up)
+        .buffer_unordered(CAPACITY_CLIENTS_PER_SERVER)
+        .count()
+        .await;
     let start = Instant::now();
     // Each owner has its own clients, as common ones would collect at the slowest and leave the others idle.
-    let loops = (0..SERVER_COUNT).map(async |index| {
-        let owned = connections
-            .iter()
-            .zip(&cluster.owner_indexes)
-            .filter(|entry| *entry.1 == index);
-        let owned: Vec<_> = owned.map(|entry| entry.0.clone()).collect();
-        run_busy_clients(&owned, CAPACITY_CLIENTS_PER_SERVER, duration).await
+    let loops = (0..SERVER_COUNT).map(|index| {
+        let owned =
+            (connections.iter().zip(&cluster.owner_indexes)).filter(|entry| *entry.1 == index);
+        let owned: Arc<[_]> = owned.map(|entry| entry.0.clone()).collect();
+        run_closed_loop(CAPACITY_CLIENTS_PER_SERVER, duration, move || {
+            let connection = owned[fastrand::usize(..owned.len())].clone();
+            async move { send_busy_request(&connection, Instant::now()).await }
+        })
     });
-    let samples = join_all(loops).await.concat();
-    let capacity = count_correct(&samples) / start.elapsed().as_secs_f64();
+    let results = join_all(loops).await.into_iter().flatten().collect();
+    let capacity = add_results(&mut report, "closed loop", results) / start.elapsed().as_secs_f64();
     report.add_value("capacity, requests/s", capacity);
-    report.add_samples("closed loop", samples);
+    let mut goodputs = Vec::new();
     for multiple in &arguments.multiples {
         let (name, start) = (format!("{multiple:>4}x capacity"), Instant::now());
         let results = run_open_loop(multiple * capacity, duration, |time| {
             let connection = connections[fastrand::usize(..connections.len())].clone();
             async move { send_busy_request(&connection, time).await }
         });
-        let mut accepted = Vec::new();
-        for (mut sample, is_refused) in results.await {
-            if is_refused {
-                // The row shows the time to a refusal, which an error would make infinite.
-                sample.outcome = Outcome::Correct;
-                report.add_samples(&format!("{name}, refused"), [sample]);
-            } else {
-                accepted.push(sample);
-            }
-        }
-        let goodput = count_correct(&accepted) / start.elapsed().as_secs_f64();
+        let goodput =
+            add_results(&mut report, &name, results.await) / start.elapsed().as_secs_f64();
+        goodputs.push((name, goodput));
+    }
+    let peak = (goodputs.iter().map(|(_, goodput)| *goodput)).fold(capacity, f64::max);
+    for (name, goodput) in goodputs {
         report.add_value(
-            &format!("{name}: goodput, % of capacity"),
-            100.0 * goodput / capacity,
+            &format!("{name}: goodput, % of the peak"),
+            100.0 * goodput / peak,
         );
-        report.add_samples(&format!("{name}, not refused"), accepted);
     }
     Ok(report)
 }
@@ -151,12 +175,32 @@ async fn measure_neighbours(cluster: &PinnedCluster, duration: Duration) -> Repo
     };
     let mut report = Report::default();
     report.add_samples("neighbours, idle", run_reads().await);
-    let connections = [cluster.connect_hrana(0, 0)];
-    let (reads, busy_samples) = tokio::join!(
-        run_reads(),
-        run_busy_clients(&connections, NOISY_CLIENT_COUNT, duration)
-    );
-    report.add_samples("neighbours, beside 64 busy clients", reads);
-    report.add_samples("the 64 busy clients", busy_samples);
+    let busy_loads = [
+        ("point reads", Some(RequestKind::RowidRead)),
+        ("long statements", None),
+        ("writes", Some(RequestKind::Write)),
+    ];
+    for (name, kind) in busy_loads {
+        let (tenant, connection) = (cluster.tenants[0].clone(), cluster.connect_hrana(0, 0));
+        let busy_clients = run_closed_loop(NOISY_CLIENT_COUNT, duration, move || {
+            let (tenant, mut connection) = (tenant.clone(), connection.clone());
+            async move {
+                let Some(kind) = kind else {
+                    return send_busy_request(&connection, Instant::now()).await;
+                };
+                (
+                    send_request(&tenant, &mut connection, kind, Instant::now()).await,
+                    false,
+                )
+            }
+        });
+        let (reads, busy_results) = tokio::join!(run_reads(), busy_clients);
+        report.add_samples(&format!("neighbours, beside {name}"), reads);
+        add_results(
+            &mut report,
+            &format!("64 clients with {name}"),
+            busy_results,
+        );
+    }
     report
 }

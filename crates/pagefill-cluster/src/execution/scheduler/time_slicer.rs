@@ -73,8 +73,8 @@ impl TimeSlicer {
     }
 
     /// Gives the run its first core before it begins.
-    pub fn set_core(&self, core: Permit) {
-        self.state.lock().core = Some(core);
+    pub fn set_core(&self, core: Option<Permit>) {
+        self.state.lock().core = core;
     }
 
     /// Returns the CPU time for which the tenant's quota has been charged.
