@@ -16,8 +16,8 @@ use crate::{
         Executor,
         job::{Job, Outcome},
         keys::RequestName,
-        streams::{StreamClient, TransactionStart, report_expired_stream},
         scheduler::Permit,
+        streams::{StreamClient, TransactionStart, report_expired_stream},
     },
     message::{
         Pipeline, Reply,

@@ -67,7 +67,8 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         }
         let key = parse_key(parts.uri.path(), &parts.headers, &json, access)?;
         // An earlier copy of a request with a key may have been applied.
-        if key.is_none() && may_refuse_unparsed(&json)
+        if key.is_none()
+            && may_refuse_unparsed(&json)
             && let Some(refusal) = state.backend.backend.refuse_early(&tenant)
         {
             return Err(ApiError::from(refusal.await).into());

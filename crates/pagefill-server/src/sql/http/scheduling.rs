@@ -53,10 +53,7 @@ mod tests {
             (r#"{"baton" : null,"requests":[]}"#, true),
             (r#"{"requests":[],"baton":"AAAA"}"#, false),
         ] {
-            assert_eq!(
-                may_refuse_unparsed(json.as_bytes()),
-                expected
-            );
+            assert_eq!(may_refuse_unparsed(json.as_bytes()), expected);
         }
     }
 }
