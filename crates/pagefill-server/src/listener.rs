@@ -1,5 +1,7 @@
 //! The client listener: TCP, optional TLS, and HTTP/1.1 with upgrades.
 
+mod certificate;
+
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -7,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::Router;
 use axum::body::Body;
 use futures::FutureExt;
@@ -23,12 +25,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use self::certificate::CertificateFiles;
 use crate::AppState;
 use crate::client_socket::{ClientSocket, ReadLimit};
 use crate::direct::DirectRoute;
@@ -53,7 +53,7 @@ const DROP_SYN_FILTER: [SockFilter; 4] = [
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<CertificateFiles>>,
 }
 
 impl Listener {
@@ -65,37 +65,12 @@ impl Listener {
 
     /// Requires TLS, with a PEM certificate chain and a PEM private key.
     pub fn with_tls(self, certificate_path: &Path, key_path: &Path) -> Result<Self> {
-        let chain = CertificateDer::pem_file_iter(certificate_path)
-            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-            .with_context(|| {
-                format!(
-                    "cannot read certificates from {}",
-                    certificate_path.display()
-                )
-            })?;
-        ensure!(
-            !chain.is_empty(),
-            "{} holds no PEM certificate",
-            certificate_path.display()
-        );
-        let key = PrivateKeyDer::from_pem_file(key_path)
-            .with_context(|| format!("cannot read a private key from {}", key_path.display()))?;
-        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
-        let config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .with_context(|| {
-                format!(
-                    "cannot use {} with {}",
-                    key_path.display(),
-                    certificate_path.display()
-                )
-            })?;
-        Ok(Self {
-            tls: Some(Arc::new(config).into()),
-            ..self
-        })
+        let tls = Some(CertificateFiles::load(certificate_path, key_path)?.into());
+        Ok(Self { tls, ..self })
+    }
+
+    pub fn get_certificate_files(&self) -> Option<Arc<CertificateFiles>> {
+        self.tls.clone()
     }
 
     pub fn get_url(&self) -> Result<String> {
@@ -111,7 +86,8 @@ impl Listener {
                 true => &state.shutdown,
                 false => &state.http_drain.started,
             };
-            let (tls, shutdown) = (self.tls.clone(), shutdown.clone());
+            let tls = self.tls.as_deref().map(CertificateFiles::get_acceptor);
+            let shutdown = shutdown.clone();
             let connection = serve_connection(stream, tls, router.clone(), state.clone(), shutdown);
             state.tasks.spawn(async {
                 if let Err(error) = connection.await {

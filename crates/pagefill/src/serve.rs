@@ -159,7 +159,7 @@ impl ServeArgs {
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
         let node = Node::start(store, self.node, keys).await?;
-        tokio::spawn(reload_keys_on_hangup(hangups, node.clone()));
+        tokio::spawn(reload_on_hangup(hangups, node.clone(), &listener));
         let mut signals = StopSignals::register()?;
 
         let admin_router = build_admin_router(node.clone(), authenticator.clone(), metrics);
@@ -212,10 +212,28 @@ fn derive_client_url(listener_url: &str, listen: SocketAddr, node: &NodeOptions)
     Some(format!("{scheme}://{host}:{port}"))
 }
 
-async fn reload_keys_on_hangup(mut hangups: Signal, node: Arc<Node>) {
-    while hangups.recv().await.is_some() {
-        if let Err(error) = node.keys.reload_keys().await {
-            tracing::error!(%error, "cannot reload the keys; the previous ones stay in effect");
+fn reload_on_hangup(
+    mut hangups: Signal,
+    node: Arc<Node>,
+    listener: &Listener,
+) -> impl Future<Output = ()> + use<> {
+    let certificate_files = listener.get_certificate_files();
+    async move {
+        while hangups.recv().await.is_some() {
+            match certificate_files.as_ref().map(|files| files.reload_files()) {
+                Some(Ok(())) => tracing::info!("reloaded the certificate"),
+                Some(Err(error)) => {
+                    let error = format!("{error:#}");
+                    tracing::error!(
+                        error,
+                        "cannot reload the certificate; the previous one stays in effect"
+                    );
+                }
+                None => {}
+            }
+            if let Err(error) = node.keys.reload_keys().await {
+                tracing::error!(%error, "cannot reload the keys; the previous ones stay in effect");
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The operator's commands and reports.
 
 pub(crate) mod drain;
+mod health_report;
 pub(crate) mod owner_operations;
 mod restore;
 pub(crate) mod servers;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     balancing::group_selection::GroupSelector,
-    failover::store_access::StoreAccess,
+    failover::{store_access::StoreAccess, wait_report::measure_wait},
     membership::registry::Registry,
     message::{Reply, Request},
     options::Mechanism,
@@ -369,7 +369,19 @@ impl GroupChanges {
                 let ownership = self.selector.create_ownership(peers, durability);
                 let members: Vec<_> = ownership.iter_members().map(|member| &member.id).collect();
                 tracing::debug!(%tenant, ?reason, ?members, "changing the group");
-                owner.change_group(&replica, ownership, None).await;
+                let has_won = owner.change_group(&replica, ownership, None).await;
+                if let Some((ReconfigurationReason::NoMajority, (since, _))) =
+                    reason.zip(reason_start)
+                    && has_won
+                    && has_waiting_request
+                {
+                    let replica = replica.clone();
+                    owner.spawn(async move {
+                        let (duration, wait_cause) = measure_wait(&replica, since).await;
+                        tracing::warn!(tenant = %replica.tenant, ?duration, wait_cause, "requests waited for the replacement of both peers");
+                        metrics::histogram!("pagefill_failover_seconds", "cause" => wait_cause).record(duration);
+                    });
+                }
                 sleep(CHECK_INTERVAL / 10).await;
             }
             permit = None;

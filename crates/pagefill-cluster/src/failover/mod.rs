@@ -7,3 +7,4 @@ pub(crate) mod owner_lookup;
 pub(crate) mod store_access;
 pub(crate) mod successor_requests;
 pub(crate) mod takeover;
+mod wait_report;

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     balancing::{Balancer, group_selection::GroupSelector},
     error::{ErrorKind, RequestError},
-    failover::store_access::StoreAccess,
+    failover::{store_access::StoreAccess, wait_report::measure_wait},
     membership::registry::Registry,
     message::{Reply, route::Route, status::Failover},
     options::Mechanism,
@@ -128,7 +128,14 @@ impl Takeovers {
         }
     }
 
-    fn begin_takeover(self: &Arc<Self>, replica: &Replica, route: &Route, cause: TakeoverCause) {
+    /// `started_at` is when this server was asked for an owner.
+    fn begin_takeover(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        route: &Route,
+        cause: TakeoverCause,
+        started_at: Instant,
+    ) {
         let old_peers = route
             .ownership
             .iter()
@@ -170,19 +177,17 @@ impl Takeovers {
             .get_owner()
             .filter(|owner| **owner != self.process.identity);
         let previous_id = previous_owner.map(|owner| owner.id.clone());
-        let (takeovers, tenant) = (Arc::downgrade(self), replica.tenant.clone());
-        let (epoch, started_at) = (route.position.epoch.next(), Instant::now());
+        let (takeovers, weak_replica) = (Arc::downgrade(self), Arc::downgrade(replica));
+        let epoch = route.position.epoch.next();
         let takeover = Takeover {
             previous_owner: previous_owner.cloned(),
             record_win: Box::new(move || {
-                if let Some(takeovers) = takeovers.upgrade() {
-                    takeovers.record_takeover(
-                        &tenant,
-                        epoch,
-                        previous_id,
-                        cause,
-                        started_at.elapsed(),
-                    );
+                if let Some((takeovers, replica)) = takeovers.upgrade().zip(weak_replica.upgrade())
+                {
+                    replica.clone().spawn(async move {
+                        let wait = measure_wait(&replica, started_at).await;
+                        takeovers.record_takeover(&replica.tenant, epoch, previous_id, cause, wait);
+                    });
                 }
             }),
         };
@@ -236,6 +241,7 @@ impl Takeovers {
     ) -> Result<Route, RequestError> {
         // A standby is kept current by its owner, so it seals at once: the seal also finds the log's end.
         let mut is_current = replica.is_current_standby(&self.process.identity);
+        let started_at = Instant::now();
         let mut sealed_epoch =
             (replica.driver.get_status().is_sealing).then(|| replica.log.get_position().epoch);
         loop {
@@ -276,7 +282,7 @@ impl Takeovers {
             {
                 return Ok(replica.get_route());
             }
-            self.begin_takeover(replica, &route, cause);
+            self.begin_takeover(replica, &route, cause, started_at);
             (is_current, sealed_epoch) = (false, Some(route.position.epoch));
         }
     }
@@ -287,12 +293,13 @@ impl Takeovers {
         epoch: Epoch,
         previous_owner: Option<String>,
         cause: TakeoverCause,
-        duration: Duration,
+        (duration, wait_cause): (Duration, &'static str),
     ) {
         let takeover_ms = duration.as_secs_f64() * 1000.0;
-        tracing::info!(%tenant, %epoch, previous_owner, ?cause, takeover_ms, "now the owner");
+        tracing::info!(%tenant, %epoch, previous_owner, ?cause, takeover_ms, wait_cause, "now the owner");
         if let (Some(previous_owner), TakeoverCause::Demand { .. }) = (previous_owner, cause) {
-            metrics::histogram!("pagefill_failover_seconds").record(duration);
+            metrics::histogram!("pagefill_failover_seconds", "cause" => wait_cause)
+                .record(duration);
             let (count, recent) = &mut *self.failovers.lock();
             *count += 1;
             recent.truncate(MAX_RECENT_FAILOVER_COUNT - 1);

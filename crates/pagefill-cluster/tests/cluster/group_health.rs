@@ -924,3 +924,25 @@ async fn upload_beyond_the_backlog_limit_refuses_writes_only_in_a_store_outage()
     let error = execute(INSERT).await.unwrap().unwrap_err();
     assert!(error.message.contains("refused"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn failover_reports_the_wait_for_a_second_lost_member() {
+    let cluster = Cluster::start(5, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.crash_servers(&[owner, standby]);
+    let started_at = tokio::time::Instant::now();
+    cluster.insert_rows(witness, 1).await;
+    let wait_ms = started_at.elapsed().as_secs_f64() * 1000.0;
+    sleep(Duration::from_millis(20)).await;
+    let nodes = cluster
+        .get_node(witness)
+        .servers
+        .list_nodes()
+        .await
+        .unwrap();
+    let reported_ms = nodes[witness].recent_failovers[0].takeover_ms;
+    assert!(
+        (wait_ms - reported_ms).abs() < 200.0,
+        "{reported_ms} of {wait_ms} ms"
+    );
+}

@@ -91,7 +91,7 @@ async fn tokens_are_enforced_over_tls_and_stay_out_of_logs_and_help() {
     let arguments =
         "--key-file cluster.key --tls-cert tls.crt --tls-key tls.key --log debug --log-format json";
     let mut command = build_serve_command(&fixture, &address, &peer_address, arguments);
-    let _server = Process::spawn(&mut command, &fixture.get_path("server.log")).unwrap();
+    let server = Process::spawn(&mut command, &fixture.get_path("server.log")).unwrap();
     let certificate = Certificate::from_der(identity.cert.der()).unwrap();
     let client = reqwest::Client::builder()
         .no_proxy()
@@ -172,6 +172,39 @@ async fn tokens_are_enforced_over_tls_and_stay_out_of_logs_and_help() {
             expected_result,
             "{sql}: {body}"
         );
+    }
+
+    // A certificate without its key is refused, and the previous one stays.
+    let renewed = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::copy(
+        fixture.get_path("tls.crt"),
+        fixture.get_path("previous.crt"),
+    )
+    .unwrap();
+    for (name, contents, expected_message, authority) in [
+        (
+            "tls.crt",
+            renewed.cert.pem(),
+            "cannot reload the certificate",
+            "previous.crt",
+        ),
+        (
+            "tls.key",
+            renewed.signing_key.serialize_pem(),
+            "reloaded the certificate",
+            "tls.crt",
+        ),
+    ] {
+        fs::write(fixture.get_path(name), contents).unwrap();
+        server.send_signal(rustix::process::Signal::HUP).unwrap();
+        let find_message = || async {
+            Ok(fs::read_to_string(fixture.get_path("server.log"))?.find(expected_message))
+        };
+        wait_until(expected_message, TIMEOUT, find_message)
+            .await
+            .unwrap();
+        let arguments = format!("status --token {monitor} --url {url} --tls-ca {authority}");
+        expect_success(build(&arguments)).await;
     }
 
     let log = fs::read_to_string(fixture.get_path("server.log")).unwrap();
