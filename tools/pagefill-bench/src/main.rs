@@ -10,7 +10,7 @@ use pagefill_bench::catalog::TemplateSource;
 use pagefill_bench::environment::{Environment, Options};
 use pagefill_bench::report::Report;
 use pagefill_bench::scenario::{
-    bill, cold_open, commit, fill, footprint, miss_under_fill, overload, scan,
+    bill, cold_open, commit, fill, footprint, idle_tenants, miss_under_fill, overload, scan,
 };
 use pagefill_bench::{campaign, rack_loss};
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -60,6 +60,8 @@ enum Command {
     Memory(footprint::MemoryArguments),
     /// Measures the CPU and store requests of idle servers, and the effect of a stall
     Idle(footprint::IdleArguments),
+    /// Measures the memory and CPU of thousands of idle tenants, also when a server is lost
+    IdleTenants(idle_tenants::Arguments),
     /// Runs `rack-loss` on several hosts; start it on each of them with the same arguments
     Campaign(Box<campaign::Arguments>),
     /// Generates the SQLite files of --templates
@@ -97,6 +99,7 @@ async fn run_command(
         Command::Bill(arguments) => return bill::run(options, &arguments).await,
         Command::Memory(arguments) => return footprint::measure_memory(options, &arguments).await,
         Command::Idle(arguments) => return footprint::measure_idle(options, &arguments).await,
+        Command::IdleTenants(arguments) => return idle_tenants::run(options, &arguments).await,
         Command::Campaign(arguments) => {
             return campaign::run(options, &arguments, scratch_directory).await;
         }
