@@ -34,7 +34,9 @@ I first left the lone `sequence` of versions before 1.2 served, expecting only `
 
 Limits: a program of its own that encodes exactly as the serverless driver is refused, and the error says how to avoid that. Behind a proxy that removes
 `User-Agent`, only the Django driver's buffered batches are refused: refusing its encoding without that header also refused plain
-`http.client` programs, three of our cases among them. That driver's `ws://` mode is another
+`http.client` programs, three of our cases among them. It would also not exclude
+[bug 105](bug-105-django-lost-commit.md), which needs only a server that dies during a commit, refused or not. What excludes
+that in practice is that no transaction of the driver succeeds, so neither do `migrate` and `delete()`. That driver's `ws://` mode is another
 client, with real transactions, and is served.
 
 ## A reply that `executescript` cannot hide

@@ -137,6 +137,7 @@ impl Node {
         let watch =
             SlowServerWatch::new(node.process.clone(), node.peers.clone(), node.drain.clone());
         node.process.spawn(watch.run_checks());
+        node.process.spawn(node.status.clone().run_health_reports());
         Ok(node)
     }
 

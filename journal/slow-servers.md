@@ -1,0 +1,19 @@
+# Slow servers
+
+## Problem
+A server with 300 ms disk calls, or that was stopped 95% of the time, answered pings often enough to keep its tenants and passed `/health`.
+
+## Options
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who decides | Standbys, from ping delays. They see no disk, and an overloaded owner looks the same | The server itself, from a thread that sleeps and reads one block four times a second |
+| Slow or busy | Request latency. One hot tenant would move every tenant, and then do so on the next server | A late wakeup counts only if the process used under a quarter of its cores |
+| The disk probe | A write and a sync. A server's own fill can delay a sync for seconds | A read that bypasses the cache |
+| How tenants leave | A new state in the ping, which `0fdca77` cannot decode | The server acts as a draining one, until 30 s of samples are normal |
+
+It sheds only if three quarters of up to 12 sampled servers are fast and under 80% CPU, and stops if fewer than half are. That caps the servers that shed without any coordination, and a slow server serves again once it is needed.
+
+## Figures
+In `slow_server_keeps_tenants.py`, on four idle servers, the slow one's two tenants left in 2.4 to 2.7 s for either fault, in two runs each. With every disk slow, none moved. It has not been timed under load or with 70 tenants.
+
+A disk whose writes are slow and whose reads are not is not detected.
