@@ -1,6 +1,11 @@
 //! A tenant's page profile: what its owner has counted and selected, as its standby and its next run get it.
 
-use std::sync::Arc;
+use std::{
+    fs::File,
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use pagefill_format::TreeSampler;
@@ -15,7 +20,7 @@ use crate::{
 };
 
 const PROFILE_NAME: &str = "profile";
-/// A selection is repeated after this many reads, or after an eighth of all earlier ones if that is more.
+/// A selection is repeated after this many reads, or after a quarter of all earlier ones if that is more.
 const MIN_READS_PER_SELECTION: u64 = 16;
 
 /// It is a hint: any contents are safe.
@@ -28,6 +33,13 @@ pub struct PageProfile {
     read_count: u64,
     /// The hot set's capacity at the selection.
     capacity: u64,
+}
+
+/// Keeps the file's blocks, which a truncation would free and discard each time.
+fn overwrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+    file.write_all(contents)?;
+    file.set_len(contents.len() as u64)
 }
 
 impl Volume {
@@ -46,7 +58,7 @@ impl Volume {
     pub fn is_page_profile_stale(&self) -> bool {
         let hot_set = self.hot_set.lock();
         let (profile, capacity) = (&hot_set.profile, hot_set.capacity);
-        hot_set.new_read_count >= MIN_READS_PER_SELECTION.max(profile.read_count / 8)
+        hot_set.new_read_count >= MIN_READS_PER_SELECTION.max(profile.read_count / 4)
             || capacity.abs_diff(profile.capacity) > profile.capacity / 8
     }
 
@@ -114,7 +126,7 @@ impl Volume {
             // The lock keeps `close` from giving the directory to another volume.
             let _syncing = volume.sync_lock.lock();
             if !volume.closing.is_cancelled() && volume.count_present_pages() > 0 {
-                _ = std::fs::write(volume.file.directory.join(PROFILE_NAME), contents);
+                _ = overwrite_file(&volume.file.directory.join(PROFILE_NAME), &contents);
             }
         })
         .await

@@ -41,7 +41,7 @@ const MAX_CONCURRENT_PASS_COUNT: usize = 2;
 /// How many predictions may lie between a real statement and a predicted one.
 const MAX_DEPTH: usize = 4;
 const MAX_ROUND_COUNT: usize = 4;
-/// The profile is stale after this many new runs, or after an eighth of all earlier ones if that is more.
+/// The profile is stale after this many new runs, or after a quarter of all earlier ones if that is more.
 const MIN_RUNS_PER_UPDATE: u32 = 16;
 
 #[derive(Default)]
@@ -135,16 +135,8 @@ impl Predictor {
             let mut slots = std::mem::take(&mut statement.arguments);
             append_columns(&mut slots, rows.map(std::mem::take).unwrap_or_default());
             if is_predicting {
-                let Statement {
-                    shape_id,
-                    sequence_count,
-                    ..
-                } = statement;
-                predictions.extend(state.profile.predict_successors(
-                    shape_id,
-                    &slots,
-                    sequence_count,
-                ));
+                let (shape_id, contexts) = (statement.shape_id, &statement.contexts);
+                predictions.extend(state.profile.predict_successors(shape_id, &slots, contexts));
             }
             state.window.add_run(&mut state.profile, &statement, slots);
             state.new_run_count = state.new_run_count.saturating_add(1);
@@ -164,15 +156,11 @@ impl Predictor {
             let output = is_predicting.then_some(&mut predictions);
             (state.window).link_statement(&mut state.profile, &mut statement, output);
             if is_predicting {
-                let Statement {
-                    shape_id,
-                    sequence_count,
-                    ..
-                } = statement;
+                let (shape_id, contexts) = (statement.shape_id, &statement.contexts);
                 // Its sketches show its rows, and so its successors, a round trip before its result does.
                 if state
                     .profile
-                    .iter_likely_rules(shape_id, sequence_count)
+                    .iter_likely_rules(shape_id, contexts)
                     .next()
                     .is_some()
                 {
@@ -182,7 +170,7 @@ impl Predictor {
                         vec![Prediction {
                             shape_id,
                             arguments,
-                            sequence_count,
+                            contexts: contexts.clone(),
                         }],
                         0,
                     );
@@ -191,7 +179,7 @@ impl Predictor {
                 predictions.extend((state.profile).predict_successors(
                     shape_id,
                     &statement.arguments,
-                    sequence_count,
+                    contexts,
                 ));
             }
             observation.0.push((request_index, step, statement));
@@ -224,7 +212,7 @@ impl Predictor {
         let profile = &self.state.lock().profile;
         let template = &profile.shapes.get(&prediction.shape_id)?.template;
         let stmt = template.build_statement(&prediction.arguments);
-        let mut rules = profile.iter_likely_rules(prediction.shape_id, prediction.sequence_count);
+        let mut rules = profile.iter_likely_rules(prediction.shape_id, &prediction.contexts);
         Some(Workload {
             predicted_row_count: rules.next().map_or(0, |_| MAX_LIST_LENGTH),
             ..Workload::new(
@@ -243,7 +231,7 @@ impl Predictor {
             let successors = (state.profile).predict_successors(
                 prediction.shape_id,
                 &slots,
-                prediction.sequence_count,
+                &prediction.contexts,
             );
             self.start_predictions(state, successors, depth + 1);
         }
@@ -280,6 +268,7 @@ impl Predictor {
                 volume.page_size.to_byte_count(pages.len() as u64),
             );
             (self.state.lock().budget.charge_statement(hash, byte_count)).then_some(())?;
+            tracing::trace!(tenant = %volume.get_tenant(), shape_id = prediction.shape_id, depth, byte_count, "predicted statement");
             self.hit_count.store(0, Relaxed);
             self.run_ahead
                 .fetch_round(None, misses)
@@ -303,7 +292,7 @@ impl Predictor {
     pub fn is_profile_stale(&self) -> bool {
         let state = self.state.lock();
         state.has_new_shape
-            || state.new_run_count >= MIN_RUNS_PER_UPDATE.max(state.profile.run_count / 8)
+            || state.new_run_count >= MIN_RUNS_PER_UPDATE.max(state.profile.run_count / 4)
     }
 
     pub fn encode_profile(&self) -> Vec<u8> {

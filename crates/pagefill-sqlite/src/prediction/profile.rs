@@ -16,8 +16,7 @@ const STATEMENTS_PER_AGING: u32 = 8192;
 const MIN_SUPPORT: f32 = 0.05;
 /// A rule is followed if this share of its predictions is expected to be right.
 const MIN_CONFIDENCE: f32 = 0.3;
-/// A rule that has matched after fewer of its source's runs is probably a coincidence.
-const MIN_SEQUENCE_SHARE: f32 = 0.005;
+const MAX_CONTEXTS_PER_RULE: usize = 16;
 /// The most statements that one rule predicts, one for each row.
 const MAX_FAN_OUT: usize = 32;
 
@@ -27,14 +26,68 @@ pub(super) type Slots = Vec<Vec<Key>>;
 /// For each parameter of a statement, the slot of an earlier one that has its value, if any.
 pub(super) type Bindings = Vec<Option<usize>>;
 
+/// A rule that has matched in a run's sequence, which makes other rules more or less likely.
+///
+/// A shape may begin a long sequence in only a few of its runs. The second statement then shows which.
+#[derive(Clone, Copy)]
+pub(super) struct Context {
+    pub rule_id: u32,
+    /// How often that rule had been such a context before.
+    pub count: f32,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Rule {
+    pub id: u32,
     pub target: ShapeId,
     pub bindings: Bindings,
     /// After how many runs of the source the target has followed.
     pub match_count: f32,
+    /// How many runs of the target have followed. A loop over rows has several for each match.
+    pub target_count: f32,
     /// Like `match_count`, but each run counts by the share of its rows that the targets used.
-    pub support: f32,
+    support: f32,
+    /// The part of `support` that was earned in each context, by the identifier of its rule.
+    context_supports: Vec<(u32, f32)>,
+}
+
+impl Rule {
+    /// Credits a statement that has used `share` of the rows of a run with `contexts`.
+    pub fn add_support(&mut self, share: f32, contexts: &[Context]) {
+        self.support += share;
+        self.target_count += 1.0;
+        let supports = &mut self.context_supports;
+        for context in contexts {
+            match supports.iter_mut().find(|(id, _)| *id == context.rule_id) {
+                Some((_, support)) => *support += share,
+                None => supports.push((context.rule_id, share)),
+            }
+        }
+        supports.sort_by(|(_, left), (_, right)| right.total_cmp(left));
+        supports.truncate(MAX_CONTEXTS_PER_RULE);
+    }
+
+    fn is_likely(&self, run_count: f32, contexts: &[Context]) -> bool {
+        let is_likely_in = |context: &Context| {
+            let mut supports = self.context_supports.iter();
+            context.count > 0.0
+                && supports.any(|(id, support)| {
+                    *id == context.rule_id && *support >= MIN_CONFIDENCE * context.count
+                })
+        };
+        self.support >= MIN_CONFIDENCE * run_count || contexts.iter().any(is_likely_in)
+    }
+
+    fn halve_counts(&mut self) {
+        let supports = self.context_supports.iter_mut().map(|(_, support)| support);
+        for count in supports.chain([
+            &mut self.match_count,
+            &mut self.target_count,
+            &mut self.support,
+        ]) {
+            *count /= 2.0;
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +105,7 @@ pub(super) struct Shape {
 pub(super) struct Prediction {
     pub shape_id: ShapeId,
     pub arguments: Arguments,
-    /// How often the sequence that it belongs to has run.
-    pub sequence_count: f32,
+    pub contexts: Vec<Context>,
 }
 
 impl Prediction {
@@ -69,6 +121,7 @@ pub(super) struct StatementProfile {
     pub run_count: u32,
     /// Set once shapes have been evicted. A new shape is then no news.
     is_full: bool,
+    next_rule_id: u32,
 }
 
 impl StatementProfile {
@@ -132,9 +185,7 @@ impl StatementProfile {
             self.run_count /= 2;
             for shape in self.shapes.values_mut() {
                 shape.run_count /= 2.0;
-                for rule in &mut shape.rules {
-                    (rule.match_count, rule.support) = (rule.match_count / 2.0, rule.support / 2.0);
-                }
+                shape.rules.iter_mut().for_each(Rule::halve_counts);
             }
             self.retain_rules(|rule| rule.support >= MIN_SUPPORT);
         }
@@ -162,31 +213,28 @@ impl StatementProfile {
                 shape.rules.remove(index);
             }
             shape.rules.push(Rule {
+                id: self.next_rule_id,
                 target,
                 bindings,
                 match_count: 0.0,
+                target_count: 0.0,
                 support: 0.0,
+                context_supports: Vec::new(),
             });
+            self.next_rule_id = self.next_rule_id.wrapping_add(1);
         });
     }
 
-    /// Iterates over the rules of a shape that are likely to apply.
-    ///
-    /// A shape may begin a sequence only in a few of its runs. `sequence_count` is how often the
-    /// sequence has run that other statements have shown this run to be part of, or else infinite.
+    /// Iterates over the rules of a shape that are likely to apply to a run with `contexts`.
     pub fn iter_likely_rules(
         &self,
         shape_id: ShapeId,
-        sequence_count: f32,
+        contexts: &[Context],
     ) -> impl Iterator<Item = &Rule> {
-        self.shapes
-            .get(&shape_id)
-            .into_iter()
-            .flat_map(move |shape| {
-                let run_count =
-                    (sequence_count.max(MIN_SEQUENCE_SHARE * shape.run_count)).min(shape.run_count);
-                (shape.rules.iter()).filter(move |rule| rule.support >= MIN_CONFIDENCE * run_count)
-            })
+        let shape = self.shapes.get(&shape_id).into_iter();
+        shape.flat_map(|shape| {
+            (shape.rules.iter()).filter(|rule| rule.is_likely(shape.run_count, contexts))
+        })
     }
 
     /// Returns the statements that are likely to follow one with `slots`, which may lack the columns.
@@ -194,10 +242,10 @@ impl StatementProfile {
         &self,
         shape_id: ShapeId,
         slots: &Slots,
-        sequence_count: f32,
+        contexts: &[Context],
     ) -> Vec<Prediction> {
         let mut predictions = Vec::new();
-        for rule in self.iter_likely_rules(shape_id, sequence_count) {
+        for rule in self.iter_likely_rules(shape_id, contexts) {
             let Some(target) = self
                 .shapes
                 .get(&rule.target)
@@ -213,7 +261,10 @@ impl StatementProfile {
             predictions.extend(rows.map(|arguments| Prediction {
                 shape_id: rule.target,
                 arguments,
-                sequence_count: rule.match_count,
+                contexts: vec![Context {
+                    rule_id: rule.id,
+                    count: rule.target_count,
+                }],
             }));
         }
         predictions

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
 
 use super::{
-    profile::{Bindings, Prediction, Slots, StatementProfile},
+    profile::{Bindings, Context, Prediction, Slots, StatementProfile},
     shape::{Arguments, ShapeId, hash_statement, list_hashes},
 };
 
@@ -32,10 +32,10 @@ struct Run {
     value_counts: Vec<usize>,
     /// The hashes of the linked statements.
     successors: Vec<u64>,
-    /// The target and bindings of each rule that has matched.
-    matched_rules: Vec<(ShapeId, Bindings)>,
-    /// The lowest sequence count with which its successors have been predicted.
-    sequence_count: f32,
+    /// The rules that have led to it, and then those that have matched after it.
+    contexts: Vec<Context>,
+    /// How many of `contexts` have led to it.
+    incoming_count: usize,
 }
 
 impl Run {
@@ -119,14 +119,14 @@ impl Window {
             index,
             value_counts,
             successors: Vec::new(),
-            matched_rules: Vec::new(),
-            sequence_count: statement.sequence_count,
+            contexts: statement.contexts.clone(),
+            incoming_count: statement.contexts.len(),
         });
     }
 
-    /// Credits the rules from recent runs to `statement`, adds the missing ones, and sets its sequence count.
+    /// Credits the rules from recent runs to `statement`, adds the missing ones, and sets its contexts.
     ///
-    /// A known rule shows that its run has begun a sequence. `predictions` gets the rest of that.
+    /// `predictions` gets the other successors of a run that the match has made likely.
     pub fn link_statement(
         &mut self,
         profile: &mut StatementProfile,
@@ -140,7 +140,7 @@ impl Window {
         let is_linkable =
             Vec::from_iter((0..statement.arguments.len()).map(|index| shape.is_linkable(index)));
         let hashes = Vec::from_iter(statement.arguments.iter().map(|keys| list_hashes(keys)));
-        let (mut linked_shapes, mut max_count) = (Vec::new(), 0.0_f32);
+        let mut linked_shapes = Vec::new();
         for run in self.runs.iter_mut().rev() {
             let iter_bindings = || {
                 (hashes.iter().zip(&is_linkable))
@@ -160,41 +160,38 @@ impl Window {
             run.successors.extend(is_new.then_some(statement.hash));
             let rules = (profile.shapes.get_mut(&run.shape_id).into_iter())
                 .flat_map(|shape| &mut shape.rules);
-            let mut sequence_count = 0.0_f32;
+            let context_count = run.contexts.len();
             for rule in rules.filter(|rule| rule.target == statement.shape_id) {
                 let Some(share) = run.measure_match(&rule.bindings, &hashes) else {
                     continue;
                 };
-                let is_same = |(target, bindings): &(_, _)| {
-                    *target == rule.target && *bindings == rule.bindings
-                };
-                let has_matched = run.matched_rules.iter().any(is_same);
-                // A value that is one of many rows, and the only one to be used, proves little.
-                if rule.support >= rule.match_count / 2.0 {
-                    sequence_count = sequence_count.max(rule.match_count - f32::from(has_matched));
+                let (rule_id, count) = (rule.id, rule.target_count - f32::from(!is_new));
+                statement.contexts.push(Context { rule_id, count });
+                if !is_new {
+                    continue;
                 }
-                if is_new {
-                    rule.support += share;
-                    rule.match_count += f32::from(!has_matched);
-                    (run.matched_rules)
-                        .extend((!has_matched).then(|| (rule.target, rule.bindings.clone())));
+                let outgoing = &run.contexts[run.incoming_count..];
+                if outgoing.iter().all(|context| context.rule_id != rule_id) {
+                    run.contexts.push(Context {
+                        rule_id,
+                        count: rule.match_count,
+                    });
+                    rule.match_count += 1.0;
                 }
+                rule.add_support(share, &run.contexts);
             }
-            max_count = max_count.max(sequence_count);
+            let (old_contexts, new_contexts) = run.contexts.split_at(context_count);
+            let count_rules = |contexts| profile.iter_likely_rules(run.shape_id, contexts).count();
             if let Some(predictions) = &mut predictions
-                && sequence_count > 0.0
-                && sequence_count < run.sequence_count / 2.0
+                && !new_contexts.is_empty()
+                && count_rules(&run.contexts) > count_rules(old_contexts)
             {
-                run.sequence_count = sequence_count;
                 predictions.extend(profile.predict_successors(
                     run.shape_id,
                     &run.slots,
-                    sequence_count,
+                    &run.contexts,
                 ));
             }
-        }
-        if max_count > 0.0 {
-            statement.sequence_count = max_count;
         }
     }
 }
@@ -204,8 +201,8 @@ pub(super) struct Statement {
     pub shape_id: ShapeId,
     pub arguments: Arguments,
     pub hash: u64,
-    /// See `StatementProfile::iter_likely_rules`.
-    pub sequence_count: f32,
+    /// The rules that have led to it.
+    pub contexts: Vec<Context>,
 }
 
 impl Statement {
@@ -214,7 +211,7 @@ impl Statement {
             shape_id,
             hash: hash_statement(shape_id, &arguments),
             arguments,
-            sequence_count: f32::INFINITY,
+            contexts: Vec::new(),
         }
     }
 }

@@ -24,3 +24,4 @@ pub use options::{LoadOptions, configure_options, list_aging_arguments};
 pub use servers::{START_TIMEOUT, ServerGroup, ServerPlan, measure_cpu_around_fault};
 pub use store_trace::{StoreCost, TracedRequest};
 pub use tenant::{Class, Execute, Tenant};
+pub use traffic::draw_request;

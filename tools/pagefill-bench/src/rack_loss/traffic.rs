@@ -105,7 +105,8 @@ impl ActiveTenant {
     }
 }
 
-fn draw_request(seed: u64) -> (Class, u64) {
+/// Returns the class and the seed of a request of the ordinary traffic.
+pub fn draw_request(seed: u64) -> (Class, u64) {
     let mut random = fastrand::Rng::with_seed(seed);
     (
         Class::draw_class(&mut random, OTHER_CLASS_SHARE),
