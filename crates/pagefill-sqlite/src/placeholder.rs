@@ -10,7 +10,7 @@ use pagefill_format::{
 };
 
 use crate::{
-    full_text::{EMPTY_SEGMENT_PAGE_RECORD, iter_segment_starts},
+    full_text::iter_segment_starts,
     tree_tracker::{Location, TreeTracker},
 };
 
@@ -89,22 +89,16 @@ pub(crate) fn read_last_record(
 }
 
 /// Writes a leaf that fits at `location` into `page`, the zeroed usable part of a page.
-/// The rows of a table are copies of `true_record`, or else NULL.
+/// The rows of a table are copies of `record`, or else NULL.
 pub(crate) fn write_tree_placeholder(
     page: &mut [u8],
     location: &Location,
     tracker: &TreeTracker,
-    true_record: Option<&[u8]>,
-    is_write: bool,
+    record: Option<&[u8]>,
 ) -> Option<()> {
     let parent = location.parent.parse()?;
     if parent.is_table() {
-        // A virtual table fails on a NULL in its storage, but accepts a copy of another row.
-        let sample = match tracker.is_in_full_text_index(location) && !is_write {
-            true => Some(&EMPTY_SEGMENT_PAGE_RECORD[..]),
-            false => tracker.get_sample_record(location),
-        };
-        let record = sample.or(true_record).unwrap_or(&NULL_RECORD);
+        let record = record.unwrap_or(&NULL_RECORD);
         let capacity = (page.len() / 2 / (record.len() + MAX_CELL_OVERHEAD_BYTES)).max(1);
         let encode_cell = |rowid: i64| {
             let mut cell = Vec::with_capacity(record.len() + MAX_CELL_OVERHEAD_BYTES);

@@ -75,6 +75,10 @@ impl SketchReader {
         reader
     }
 
+    pub fn is_enabled(&self) -> bool {
+        self.directory.is_some()
+    }
+
     fn add_text(&mut self, text: &str) {
         if text.len() <= MAX_ARGUMENT_BYTES
             && self.texts.len() < MAX_SOURCE_BYTES / MAX_ARGUMENT_BYTES

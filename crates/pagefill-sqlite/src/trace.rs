@@ -9,6 +9,7 @@ use pagefill_volume::{Edge, FetchOptions, ScanDirection, Snapshot, Volume};
 use crate::{
     FileError,
     chain::ChainTracker,
+    full_text::FullTextTracker,
     index_search::IndexSearchDetector,
     placeholder::{
         read_last_record, write_index_placeholder, write_overflow_placeholder,
@@ -162,6 +163,7 @@ pub(crate) struct Trace {
     runs: HashMap<(PageNumber, usize), Run>,
     missed_pages: BTreeSet<PageNumber>,
     index_searches: IndexSearchDetector,
+    full_text: FullTextTracker,
     pub sketches: SketchReader,
     pub misses: PredictedMisses,
 }
@@ -316,6 +318,9 @@ impl Trace {
             return write_index_placeholder(&mut page[..self.usable_size], location, 1)
                 .ok_or(FileError::SpeculationEnded);
         }
+        let is_full_text = !self.is_write
+            && (location.as_ref())
+                .is_some_and(|location| self.tracker.is_in_full_text_index(location));
         let is_subtree = !is_present && volume.is_subtree_root(page_number);
         if let Some(location) = &location {
             self.extend_run(
@@ -337,12 +342,19 @@ impl Trace {
             self.record_edge(parent, page_number);
         }
         if is_present {
+            if let Some(location) = location.as_ref().filter(|_| is_full_text) {
+                self.full_text.observe_true_leaf(page_number, location);
+            }
             (self.sketches).observe_page(page_number, &page[..self.usable_size]);
             self.chains
                 .observe_page(page_number, &page[..self.usable_size]);
             self.tracker
                 .observe_page(page_number, &page[..self.usable_size], location);
             return Ok(());
+        }
+        if self.full_text.has_missed_segment && !is_full_text && self.sketches.is_enabled() {
+            // Once the segments are there, one more pass finds every page of the true matches.
+            return Err(FileError::SpeculationEnded);
         }
         page.fill(0);
         if let Some(location) = location.as_ref().filter(|_| !is_subtree && !is_anchor)
@@ -386,12 +398,19 @@ impl Trace {
                 let record = (self.copies_rows && !is_index)
                     .then(|| read_last_record(volume, location.get_root(), self.usable_size))
                     .flatten();
+                let record = match is_full_text {
+                    true => Some(
+                        (self.full_text.observe_missing_leaf(page_number, &location))
+                            .ok_or(FileError::SpeculationEnded)?,
+                    ),
+                    // A virtual table fails on a NULL in its storage, but accepts a copy of another row.
+                    false => (self.tracker.get_sample_record(&location)).or(record.as_deref()),
+                };
                 write_tree_placeholder(
                     &mut page[..self.usable_size],
                     &location,
                     &self.tracker,
-                    record.as_deref(),
-                    self.is_write,
+                    record,
                 )
                 .ok_or(FileError::SpeculationEnded)?;
             }

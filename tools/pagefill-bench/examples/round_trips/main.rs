@@ -6,7 +6,11 @@
 mod aging;
 mod store;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -21,7 +25,7 @@ use pagefill_bench::{
 };
 use pagefill_sql::{Access, Limits};
 use pagefill_sqlite::{Database, DatabaseOptions, Workload, WriteAccess};
-use pagefill_storage::{Log, TenantBucket, run_blocking};
+use pagefill_storage::{Log, TenantBucket, import_database, run_blocking};
 use pagefill_store::{Priority, Store, Tuning};
 use pagefill_testkit::{Statement, StatementResult};
 use pagefill_volume::Volume;
@@ -44,12 +48,16 @@ struct Arguments {
         default_value = "read,list,join,write,search,read-transaction"
     )]
     classes: Vec<Class>,
+    /// Measure this SQLite file instead, unaged and unchecked. A file beside it with the extension
+    /// `tsv` has a line for each request: its class, a tab, and its statements with tabs between them
+    #[arg(long)]
+    database: Option<PathBuf>,
     /// Requests of each class and template
     #[arg(long, default_value_t = 100)]
-    samples: u64,
+    samples: usize,
     /// The seed of the first sample
     #[arg(long, default_value_t = 0)]
-    seed: u64,
+    seed: usize,
     /// Single-row transactions that are applied after the import
     #[arg(long, default_value_t = 3000)]
     aging_writes: u64,
@@ -116,6 +124,11 @@ impl Execute for Connection {
     }
 }
 
+enum Request {
+    Generated(Template, Class),
+    Listed(Vec<Statement>),
+}
+
 struct Sample {
     seed: u64,
     cost: Cost,
@@ -125,8 +138,7 @@ struct Sample {
 
 async fn measure_request(
     objects: Arc<InMemory>,
-    template: Template,
-    (class, seed): (Class, u64),
+    (seed, request): (u64, Request),
     is_bucket_only: bool,
 ) -> Result<Sample> {
     let backend = TracingStore::new(objects);
@@ -154,14 +166,19 @@ async fn measure_request(
         database: Database::new(volume.clone(), options),
         run_ahead_time: Duration::ZERO,
     };
-    // Each name has other popular rows.
-    let tenant = Tenant::new(format!("tenant-{seed}"), template, Durability::Bucket);
     *backend.cost.lock() = Some(Cost::default());
-    let outcome = tenant.send_request(&mut connection, class, seed).await;
-    ensure!(
-        matches!(outcome, Outcome::Correct),
-        "seed {seed}: {outcome:?}"
-    );
+    match request {
+        Request::Generated(template, class) => {
+            // Each name has other popular rows.
+            let tenant = Tenant::new(format!("tenant-{seed}"), template, Durability::Bucket);
+            let outcome = tenant.send_request(&mut connection, class, seed).await;
+            ensure!(
+                matches!(outcome, Outcome::Correct),
+                "seed {seed}: {outcome:?}"
+            );
+        }
+        Request::Listed(statements) => drop(connection.execute_statements(&statements).await?),
+    }
     let cost = backend.cost.lock().take().unwrap_or_default();
     volume.close(false).await;
     Ok(Sample {
@@ -172,7 +189,29 @@ async fn measure_request(
     })
 }
 
-fn print_samples(spec: TemplateSpec, class: Class, samples: &[Sample]) {
+/// Measures `requests`, and prints their row of the table.
+async fn measure_class(
+    arguments: &Arguments,
+    objects: &Arc<InMemory>,
+    label: &str,
+    requests: impl Iterator<Item = Request>,
+) -> Result<()> {
+    let requests = (0..)
+        .zip(requests)
+        .skip(arguments.seed)
+        .take(arguments.samples);
+    let measure = async |request| {
+        tokio::spawn(measure_request(
+            objects.clone(),
+            request,
+            arguments.bucket_only,
+        ))
+        .await?
+    };
+    let samples = stream::iter(requests)
+        .map(measure)
+        .buffered(arguments.concurrency);
+    let samples: Vec<_> = samples.try_collect().await?;
     let summarize = |get_value: &dyn Fn(&Sample) -> f64| {
         let values = samples.iter().map(get_value);
         let mean = values.clone().sum::<f64>() / samples.len() as f64;
@@ -182,7 +221,7 @@ fn print_samples(spec: TemplateSpec, class: Class, samples: &[Sample]) {
         .iter()
         .max_by_key(|sample| (sample.cost.round_trip_count, sample.cost.byte_count));
     println!(
-        "| {spec} | {class:?} | {} | {} | {} | {} | {:.1} | {} |",
+        "| {label} | {} | {} | {} | {} | {:.1} | {} |",
         summarize(&|sample| sample.cost.round_trip_count as f64),
         summarize(&|sample| sample.cost.request_count as f64),
         summarize(&|sample| sample.cost.byte_count as f64 / 1e3),
@@ -190,6 +229,22 @@ fn print_samples(spec: TemplateSpec, class: Class, samples: &[Sample]) {
         worst.map_or(0.0, |sample| sample.standby_bytes as f64 / 1e6),
         worst.map_or(0, |sample| sample.seed),
     );
+    Ok(())
+}
+
+async fn measure_database(arguments: &Arguments, path: &Path) -> Result<()> {
+    let objects = Arc::new(InMemory::new());
+    let store = Store::from_object_store(objects.clone(), Tuning::default());
+    import_database(&store, &"app".parse()?, path, &|_, _| {}).await?;
+    let text = std::fs::read_to_string(path.with_extension("tsv"))?;
+    let lines = Vec::from_iter(text.lines().filter_map(|line| line.split_once('\t')));
+    for lines in lines.chunk_by(|left, right| left.0 == right.0) {
+        let requests = (lines.iter())
+            .map(|(_, sql)| Request::Listed(sql.split('\t').map(Statement::from).collect()));
+        let label = format!("{} | {}", path.display(), lines[0].0);
+        measure_class(arguments, &objects, &label, requests).await?;
+    }
+    Ok(())
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -204,6 +259,9 @@ async fn main() -> Result<()> {
     println!(
         "| Template | Class | Round trips | Requests | kB | Run-ahead ms | Standby MB | Worst seed |"
     );
+    if let Some(path) = &arguments.database {
+        return measure_database(&arguments, path).await;
+    }
     for &spec in &arguments.applications {
         let directory = &arguments.template_directory;
         let (mut template, path) = (
@@ -219,22 +277,14 @@ async fn main() -> Result<()> {
             {
                 continue;
             }
-            let measure = async |seed| {
-                let request = measure_request(
-                    objects.clone(),
-                    template,
-                    (class, seed),
-                    arguments.bucket_only,
-                );
-                tokio::spawn(request).await?
-            };
-            let seeds = stream::iter(arguments.seed..arguments.seed + arguments.samples);
-            let samples: Vec<_> = seeds
-                .map(measure)
-                .buffered(arguments.concurrency)
-                .try_collect()
-                .await?;
-            print_samples(spec, class, &samples);
+            let requests = std::iter::repeat_with(|| Request::Generated(template, class));
+            measure_class(
+                &arguments,
+                &objects,
+                &format!("{spec} | {class:?}"),
+                requests,
+            )
+            .await?;
         }
     }
     Ok(())
