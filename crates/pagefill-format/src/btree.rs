@@ -8,7 +8,7 @@ pub const DATABASE_HEADER_BYTES: usize = 100;
 /// SQLite's own limit.
 pub const MAX_TREE_HEIGHT: usize = 20;
 const MAGIC: &[u8; 16] = b"SQLite format 3\0";
-const INDEX_INTERIOR: u8 = 2;
+pub(crate) const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
 pub const INDEX_LEAF: u8 = 10;
 pub const TABLE_LEAF: u8 = 13;

@@ -10,8 +10,6 @@ use crate::tree_tracker::Location;
 
 /// A row that holds a segment page without terms: a NULL for the rowid, and a blob of just the header.
 const EMPTY_SEGMENT_PAGE_RECORD: [u8; 7] = [3, 0, 20, 0, 0, 0, 4];
-/// One whose page starts with a term that sorts last. That ends the list of rows from the previous page.
-const FINAL_SEGMENT_PAGE_RECORD: [u8; 12] = [3, 0, 30, 0, 0, 0, 8, 1, 0xff, 1, 0, 4];
 /// The rowids of the averages and of the list of segments, which are the first two rows.
 const FIRST_ROWIDS: [i64; 2] = [1, 10];
 /// A page's rowid is its segment's id, shifted by this, plus its one-based number.
@@ -21,12 +19,27 @@ const FIRST_TOMBSTONE_ROWID: i64 = 1 << (SEGMENT_ID_SHIFT + 16);
 /// A list of rows is followed through this many missing leaves for each true one after its first.
 const MISSES_PER_TRUE_LEAF: usize = 16;
 
+/// Returns a row whose segment page starts with a term that sorts last. That ends the list of rows
+/// from the previous page. FTS5 skips a term without positions, or one that another segment has too.
+fn create_final_record(leaf: PageNumber) -> Vec<u8> {
+    let (record_header, page_header, doclist, term_offset) =
+        ([3, 0, 40], [0, 0, 0, 13], [1, 2, 2], [4]);
+    [
+        &record_header[..],
+        &page_header,
+        &[5, 0xff],
+        &leaf.to_be_bytes(),
+        &doclist,
+        &term_offset,
+    ]
+    .concat()
+}
+
 /// The consecutive leaves that end at one that was read.
 #[derive(Clone, Copy, Default)]
 struct LeafRun {
     true_count: usize,
     missing_count: usize,
-    is_backward: bool,
 }
 
 /// Bounds what a lookup fetches by what it has used. A segment of empty placeholders would be read to its end.
@@ -44,10 +57,7 @@ impl FullTextTracker {
                 .parent
                 .children
                 .get(location.child_index.checked_add_signed(offset)?)?;
-            Some(LeafRun {
-                is_backward: offset > 0,
-                ..*self.runs.get(neighbor)?
-            })
+            self.runs.get(neighbor).copied()
         };
         find_neighbor_run(-1)
             .or(find_neighbor_run(1))
@@ -65,23 +75,19 @@ impl FullTextTracker {
         &mut self,
         leaf: PageNumber,
         location: &Location,
-    ) -> Option<&'static [u8]> {
+    ) -> Option<Vec<u8>> {
         let mut run = self.find_run(location);
         run.missing_count += 1;
         self.runs.insert(leaf, run);
         let has_tombstones =
             (location.find_divider(0)).is_none_or(|cell| cell.rowid >= FIRST_TOMBSTONE_ROWID);
         self.has_missed_segment |= run.true_count == 0 && !has_tombstones;
-        match run
-            .true_count
-            .checked_sub(1)
-            .map(|count| 2 + count * MISSES_PER_TRUE_LEAF)
-        {
-            Some(max_count) if run.missing_count < max_count => Some(&EMPTY_SEGMENT_PAGE_RECORD),
-            // No page ends a list that is read backward.
-            _ if run.is_backward && run.missing_count > MISSES_PER_TRUE_LEAF => None,
-            _ => Some(&FINAL_SEGMENT_PAGE_RECORD),
+        let max_count = 2 + run.true_count.saturating_sub(1) * MISSES_PER_TRUE_LEAF;
+        if run.true_count > 0 && run.missing_count < max_count {
+            return Some(EMPTY_SEGMENT_PAGE_RECORD.to_vec());
         }
+        // No page ends a list that is read backward.
+        (run.missing_count < max_count + MISSES_PER_TRUE_LEAF).then(|| create_final_record(leaf))
     }
 }
 

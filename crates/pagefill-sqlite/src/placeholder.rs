@@ -22,12 +22,17 @@ const MAX_CELL_OVERHEAD_BYTES: usize = 14;
 /// A record of one NULL. SQLite gives the missing columns their defaults.
 const NULL_RECORD: [u8; 2] = [2, 0];
 
-/// Uses at most half of the page, so that an insert does not split it.
-fn write_leaf(page: &mut [u8], page_type: u8, cells: impl Iterator<Item = impl AsRef<[u8]>>) {
+/// Leaves `free_bytes` of the page empty, unless the first cell needs them.
+fn write_leaf(
+    page: &mut [u8],
+    page_type: u8,
+    free_bytes: usize,
+    cells: impl Iterator<Item = impl AsRef<[u8]>>,
+) {
     let (mut cell_count, mut content_offset) = (0, page.len());
     for cell in cells {
         let (cell, pointer_offset) = (cell.as_ref(), LEAF_HEADER_BYTES + 2 * cell_count);
-        if cell_count > 0 && pointer_offset + page.len() / 2 + cell.len() > content_offset {
+        if cell_count > 0 && pointer_offset + 2 + free_bytes + cell.len().max(4) > content_offset {
             break;
         }
         content_offset -= cell.len().max(4);
@@ -68,24 +73,29 @@ fn choose_rowids(location: &Location, tracker: &TreeTracker, capacity: usize) ->
     rowids
 }
 
-/// Returns a shortened record from the last leaf of a table, if that is local.
-pub(crate) fn read_last_record(
+/// Returns the number and contents of the last leaf of a table, if that is local.
+pub(crate) fn read_last_leaf(
     source: &dyn PageSource,
     root: PageNumber,
     usable_size: usize,
-) -> Option<Vec<u8>> {
+) -> Option<(PageNumber, Vec<u8>)> {
     let mut page_number = root;
     for _ in 0..MAX_TREE_HEIGHT {
         let bytes = source.read_page(page_number).ok()?;
-        let page = BtreePage::parse(page_number, &bytes, usable_size)?;
-        let Some(child) = page.list_children().pop() else {
-            let record = shorten_record(page.get_cell(0)?.local_payload);
-            return Some(record)
-                .filter(|record| (NULL_RECORD.len()..usable_size / 4).contains(&record.len()));
-        };
-        page_number = child;
+        match BtreePage::parse(page_number, &bytes, usable_size)?
+            .list_children()
+            .pop()
+        {
+            Some(child) => page_number = child,
+            None => return Some((page_number, bytes)),
+        }
     }
     None
+}
+
+pub(crate) fn shorten_first_record(leaf: BtreePage, usable_size: usize) -> Option<Vec<u8>> {
+    let record = shorten_record(leaf.get_cell(0)?.local_payload);
+    Some(record).filter(|record| (NULL_RECORD.len()..usable_size / 4).contains(&record.len()))
 }
 
 /// Writes a leaf that fits at `location` into `page`, the zeroed usable part of a page.
@@ -95,11 +105,11 @@ pub(crate) fn write_tree_placeholder(
     location: &Location,
     tracker: &TreeTracker,
     record: Option<&[u8]>,
+    is_write: bool,
 ) -> Option<()> {
     let parent = location.parent.parse()?;
     if parent.is_table() {
         let record = record.unwrap_or(&NULL_RECORD);
-        let capacity = (page.len() / 2 / (record.len() + MAX_CELL_OVERHEAD_BYTES)).max(1);
         let encode_cell = |rowid: i64| {
             let mut cell = Vec::with_capacity(record.len() + MAX_CELL_OVERHEAD_BYTES);
             push_varint(&mut cell, record.len() as u64);
@@ -107,8 +117,19 @@ pub(crate) fn write_tree_placeholder(
             cell.extend(record);
             cell
         };
+        // An insert must not split the page.
+        let free_bytes = if is_write { page.len() / 2 } else { 0 };
+        let last_rowid = location.find_divider(0).map_or(i64::MAX, |cell| cell.rowid);
+        let capacity = ((page.len() - LEAF_HEADER_BYTES - free_bytes)
+            / (encode_cell(last_rowid).len() + 2))
+            .max(1);
         let rowids = choose_rowids(location, tracker, capacity);
-        write_leaf(page, TABLE_LEAF, rowids.into_iter().map(encode_cell));
+        write_leaf(
+            page,
+            TABLE_LEAF,
+            free_bytes,
+            rowids.into_iter().map(encode_cell),
+        );
         Some(())
     } else {
         write_index_placeholder(page, location, TYPICAL_ROW_COUNT)
@@ -126,6 +147,7 @@ pub(crate) fn write_index_placeholder(
     write_leaf(
         page,
         INDEX_LEAF,
+        page.len() / 2,
         std::iter::repeat_n(divider.body, entry_count),
     );
     Some(())

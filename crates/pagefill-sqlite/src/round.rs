@@ -36,7 +36,7 @@ async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
     let mut other_groups = BTreeMap::<_, Vec<_>>::new();
     for page_number in &misses.tree_pages {
         let options = FetchOptions {
-            skips_chains: misses.sketched_pages.contains(page_number),
+            skips_descendants: misses.sketched_pages.contains(page_number),
             ..FetchOptions::default()
         };
         match misses.tree_pages.len() <= MAX_SEPARATE_FETCH_COUNT {

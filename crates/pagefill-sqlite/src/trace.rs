@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use pagefill_format::{PageNumber, btree::DatabaseHeader};
+use pagefill_format::{
+    PageNumber,
+    btree::{BtreePage, DatabaseHeader},
+};
 use pagefill_sql::Intent;
 use pagefill_volume::{Edge, FetchOptions, ScanDirection, Snapshot, Volume};
 
@@ -12,11 +15,11 @@ use crate::{
     full_text::FullTextTracker,
     index_search::IndexSearchDetector,
     placeholder::{
-        read_last_record, write_index_placeholder, write_overflow_placeholder,
+        read_last_leaf, shorten_first_record, write_index_placeholder, write_overflow_placeholder,
         write_tree_placeholder,
     },
     sketch::SketchReader,
-    tree_tracker::{Location, TreeTracker},
+    tree_tracker::{Location, TreeTracker, iter_opaque_records},
 };
 
 /// A run of neighbouring misses becomes a scan at this cost.
@@ -159,9 +162,12 @@ pub(crate) struct Trace {
     usable_size: usize,
     tracker: TreeTracker,
     chains: ChainTracker,
+    /// By root page, the number and contents of a table's last leaf, if that is local.
+    last_leaves: HashMap<PageNumber, Option<(PageNumber, Vec<u8>)>>,
     /// By root page and depth.
     runs: HashMap<(PageNumber, usize), Run>,
     missed_pages: BTreeSet<PageNumber>,
+    outlined_pages: BTreeSet<PageNumber>,
     index_searches: IndexSearchDetector,
     full_text: FullTextTracker,
     pub sketches: SketchReader,
@@ -333,11 +339,21 @@ impl Trace {
                 },
             );
         }
-        // A missing parent was read as its outline, whose children stand for whole runs.
-        let parent = location
-            .as_ref()
-            .map(|location| location.parent.page_number);
-        let is_anchor = parent.is_some_and(|parent| self.missed_pages.contains(&parent));
+        // A missing parent without a sketch was read as its outline, whose children stand for whole runs.
+        let parent = (location.as_ref()).map(|location| location.parent.page_number);
+        let is_anchor = parent.is_some_and(|parent| self.outlined_pages.contains(&parent));
+        if !is_present {
+            if self.full_text.has_missed_segment && !is_full_text && self.sketches.is_enabled() {
+                // Once the segments are there, one more pass finds every page of the true matches.
+                return Err(FileError::SpeculationEnded);
+            }
+            page.fill(0);
+            if let Some(location) = location.as_ref().filter(|_| !is_anchor)
+                && (self.read_sketch(volume, page_number, location, page)).is_some()
+            {
+                return Ok(());
+            }
+        }
         if let Some(parent) = parent.filter(|_| is_anchor || !is_present) {
             self.record_edge(parent, page_number);
         }
@@ -350,18 +366,6 @@ impl Trace {
                 .observe_page(page_number, &page[..self.usable_size]);
             self.tracker
                 .observe_page(page_number, &page[..self.usable_size], location);
-            return Ok(());
-        }
-        if self.full_text.has_missed_segment && !is_full_text && self.sketches.is_enabled() {
-            // Once the segments are there, one more pass finds every page of the true matches.
-            return Err(FileError::SpeculationEnded);
-        }
-        page.fill(0);
-        if let Some(location) = location.as_ref().filter(|_| !is_subtree && !is_anchor)
-            && self
-                .read_sketch(volume, page_number, location, page)
-                .is_some()
-        {
             return Ok(());
         }
         let has_outline =
@@ -384,6 +388,7 @@ impl Trace {
                 return Err(FileError::SpeculationEnded);
             }
             Some(_) if has_outline => {
+                self.outlined_pages.insert(page_number);
                 self.tracker
                     .observe_page(page_number, &page[..self.usable_size], location)
             }
@@ -395,22 +400,37 @@ impl Trace {
                 if (self.is_write || is_index) && !is_subtree && !is_anchor {
                     self.record_siblings(page_number, &location);
                 }
-                let record = (self.copies_rows && !is_index)
-                    .then(|| read_last_record(volume, location.get_root(), self.usable_size))
-                    .flatten();
-                let record = match is_full_text {
-                    true => Some(
-                        (self.full_text.observe_missing_leaf(page_number, &location))
-                            .ok_or(FileError::SpeculationEnded)?,
-                    ),
+                let root = location.get_root();
+                let last_leaf = match is_index || is_full_text {
+                    true => None,
+                    false => (self
+                        .last_leaves
+                        .entry(root)
+                        .or_insert_with(|| read_last_leaf(volume, root, self.usable_size)))
+                    .as_ref(),
+                };
+                let last_leaf = last_leaf
+                    .and_then(|(number, page)| BtreePage::parse(*number, page, self.usable_size));
+                let record = last_leaf
+                    .filter(|_| self.copies_rows)
+                    .and_then(|leaf| shorten_first_record(leaf, self.usable_size));
+                let segment_record = is_full_text
+                    .then(|| self.full_text.observe_missing_leaf(page_number, &location));
+                let record = match &segment_record {
+                    Some(record) => Some(record.as_deref().ok_or(FileError::SpeculationEnded)?),
                     // A virtual table fails on a NULL in its storage, but accepts a copy of another row.
-                    false => (self.tracker.get_sample_record(&location)).or(record.as_deref()),
+                    None => (self.tracker.get_sample_record(&location))
+                        .or(last_leaf.and_then(|leaf| {
+                            iter_opaque_records(leaf).min_by_key(|record| record.len())
+                        }))
+                        .or(record.as_deref()),
                 };
                 write_tree_placeholder(
                     &mut page[..self.usable_size],
                     &location,
                     &self.tracker,
                     record,
+                    self.is_write,
                 )
                 .ok_or(FileError::SpeculationEnded)?;
             }

@@ -7,7 +7,7 @@ use std::{
 
 use pagefill_format::{
     PageNumber,
-    btree::{BtreePage, Cell, MAX_TREE_HEIGHT, iter_columns, list_siblings},
+    btree::{BtreePage, Cell, Column, MAX_TREE_HEIGHT, iter_columns, list_siblings},
 };
 
 use crate::full_text::is_first_full_text_leaf;
@@ -85,16 +85,19 @@ pub(crate) struct TreeTracker {
     full_text_roots: BTreeSet<PageNumber>,
 }
 
-/// Returns the longest record of a table page, if it holds blobs and NULLs only.
-fn find_opaque_record(page: BtreePage<'_>) -> Option<&[u8]> {
+/// Returns the first records of a table page, as far as they are those of a virtual table's
+/// storage: a NULL for the rowid, a blob, and at most one integer.
+pub(crate) fn iter_opaque_records(page: BtreePage<'_>) -> impl Iterator<Item = &[u8]> {
     let is_opaque = |cell: &Cell| {
-        let mut columns = iter_columns(cell.local_payload);
-        cell.first_overflow_page.is_none() && columns.all(|column| column.is_blob_or_null())
+        let mut columns = iter_columns(cell.local_payload).enumerate();
+        let is_expected = |(index, column): (usize, Column)| {
+            column.is_blob_or_null() || (index == 2 && column.to_integer().is_some())
+        };
+        cell.first_overflow_page.is_none() && columns.all(is_expected)
     };
-    let cells = page.iter_cells().take_while(is_opaque);
-    cells
+    page.iter_cells()
+        .take_while(is_opaque)
         .map(|cell| cell.local_payload)
-        .max_by_key(|record| record.len())
 }
 
 impl TreeTracker {
@@ -143,12 +146,19 @@ impl TreeTracker {
         if let Some(location) = location
             .as_ref()
             .filter(|_| parsed.is_table() && !parsed.is_interior())
-            && let Some(record) = find_opaque_record(parsed)
         {
-            self.sample_records
-                .insert(location.get_root(), record.to_vec());
-            (self.full_text_roots)
-                .extend(is_first_full_text_leaf(parsed).then(|| location.get_root()));
+            let (root, records) = (location.get_root(), iter_opaque_records(parsed));
+            let is_full_text =
+                self.full_text_roots.contains(&root) || is_first_full_text_leaf(parsed);
+            // The short rows of a full-text index are not segment pages. Elsewhere every rowid must fit.
+            let record = match is_full_text {
+                true => records.max_by_key(|record| record.len()),
+                false => records.min_by_key(|record| record.len()),
+            };
+            if let Some(record) = record {
+                self.sample_records.insert(root, record.to_vec());
+                self.full_text_roots.extend(is_full_text.then_some(root));
+            }
         }
         // The depth limit is SQLite's own, and keeps a cyclic tree from making a long chain.
         if parsed.is_interior()

@@ -60,8 +60,8 @@ pub struct FetchOptions {
     /// Bytes to read on each side of a page that is stored outside the subtrees, where the rest of
     /// its overflow chain may lie in any order.
     pub unordered_bytes: u64,
-    /// Leaves out the overflow chains of the pages, as the caller knows which of them it needs.
-    pub skips_chains: bool,
+    /// Leaves out the children and the overflow chains of the pages, as the caller knows which of them it needs.
+    pub skips_descendants: bool,
     /// The leaf whose overflow chain the page starts. Reading ahead ends with that leaf's chains.
     pub chain_owner: Option<PageNumber>,
 }
@@ -221,7 +221,7 @@ impl Volume {
         let mut indexed_pages = RoaringBitmap::new();
         for &page_number in pages {
             let is_requested = self.is_subtree_root(page_number) && self.is_being_read(page_number);
-            match (!is_requested)
+            match (!is_requested && !options.skips_descendants)
                 .then(|| self.start_descent(stack, page_number))
                 .flatten()
             {
@@ -229,7 +229,7 @@ impl Volume {
                 None => drop(indexed_pages.insert(page_number)),
             }
         }
-        if !is_bulk && !options.skips_chains {
+        if !is_bulk && !options.skips_descendants {
             self.start_chain_reads(stack, &indexed_pages, priority);
         }
         let (assignments, unassigned_pages) = stack.assign_pages(indexed_pages);

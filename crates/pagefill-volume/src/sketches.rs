@@ -130,16 +130,19 @@ impl Volume {
             .iter()
             .rev()
             .filter(|layer| layer.pages.contains(leaf));
-        // A skeleton page has no sketch, and may be an interior page that was a leaf before.
-        let mut layers = layers
-            .take_while(|layer| !layer.skeleton_pages.contains(leaf))
-            .enumerate();
-        layers.find_map(|(age, layer)| {
-            Some(FoundSketch {
-                sketch: layer.read_sketch(leaf, usable_size)?,
-                is_stale: age > 0,
-            })
-        })
+        for (age, layer) in layers.enumerate() {
+            if let Some(sketch) = layer.read_sketch(leaf, usable_size) {
+                return Some(FoundSketch {
+                    sketch,
+                    is_stale: age > 0,
+                });
+            }
+            // An interior page may have been a leaf before.
+            if layer.skeleton_pages.contains(leaf) {
+                break;
+            }
+        }
+        None
     }
 }
 

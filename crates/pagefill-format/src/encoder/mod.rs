@@ -64,7 +64,7 @@ pub struct LayerEncoder {
     chain_ends: HashMap<PageNumber, [PageNumber; 2]>,
     older_divisions: Vec<Arc<Divisions>>,
     older_prefix_lengths: Option<PrefixLengths>,
-    /// The leaves that the subtrees of each tree hold, in storage order.
+    /// The lowest interior pages and the leaves of each tree, in storage order.
     leaves_by_root: BTreeMap<PageNumber, Vec<PageNumber>>,
     /// `None` until every frame is written.
     sketch_writer: Option<SketchWriter>,
@@ -330,7 +330,13 @@ impl LayerEncoder {
         for (index, (root, interior_pages, mut leaves, chains)) in (first_index..).zip(subtrees) {
             leaves.retain(|page| self.unclaimed_pages.remove(*page));
             let tree_leaves = self.leaves_by_root.entry(self.layout.subtree_trees[index]);
-            tree_leaves.or_default().extend(&leaves);
+            tree_leaves.or_default().extend(
+                interior_pages
+                    .last()
+                    .filter(|page| **page == root)
+                    .into_iter()
+                    .chain(&leaves),
+            );
             leaves.splice(..0, interior_pages);
             if !leaves.is_empty() {
                 let mut overflow_pages = Vec::new();

@@ -1,6 +1,6 @@
 //! Writes the leaf sketches of a layer, a batch at a time, so that memory does not grow with the database.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use rayon::prelude::*;
 
@@ -24,6 +24,9 @@ const MAX_UNSKETCHED_SNAPSHOT_PAGE_COUNT: u64 = 1024;
 /// file is mostly index leaves, and has no limit.
 const MAX_BUDGET_PERCENT: u64 = 6;
 const MIN_BUDGET_BYTES: u64 = 4 << 20;
+/// Wide rows in a `WITHOUT ROWID` table make more interior pages than a standby can hold. Below this
+/// fan-out the lowest ones get sketches too.
+const MIN_UNSKETCHED_FAN_OUT: usize = 32;
 const CHUNKS_PER_BATCH: usize = 256;
 
 #[derive(Default)]
@@ -33,6 +36,8 @@ pub(super) struct SketchWriter {
     written_leaf_count: usize,
     chunk_entries: Vec<[u64; 2]>,
     directory: SketchDirectory,
+    /// The offset of each subtree, by which the sketch of its root is found.
+    subtree_offsets: HashMap<PageNumber, u64>,
     /// The end of the stream, which does not fill a block yet.
     pending_bytes: Vec<u8>,
     block_count: u64,
@@ -68,8 +73,23 @@ impl LayerEncoder {
             return SketchWriter::default();
         }
         let mut leaves_by_root = std::mem::take(&mut self.leaves_by_root);
-        for leaves in leaves_by_root.values_mut() {
-            leaves.retain(|leaf| !self.summary.skeleton_pages.contains(*leaf));
+        let mut end = 0;
+        let subtree_offsets = HashMap::from_iter(self.summary.subtrees.iter().map(|subtree| {
+            let length = subtree.leaf_length + subtree.overflow_length;
+            end += length;
+            (subtree.root, end - length)
+        }));
+        for (tree_root, pages) in &mut leaves_by_root {
+            let first_root = pages
+                .iter()
+                .find(|page| *page != tree_root && subtree_offsets.contains_key(page));
+            let is_narrow = first_root.is_some_and(|root| {
+                self.get_tree_reader().list_children(*root).len() < MIN_UNSKETCHED_FAN_OUT
+            });
+            pages.retain(|page| {
+                !self.summary.skeleton_pages.contains(*page)
+                    || (is_narrow && subtree_offsets.contains_key(page))
+            });
         }
         let (entries, prefix_lengths) = (
             &self.layout.schema_entries,
@@ -88,6 +108,7 @@ impl LayerEncoder {
                 prefix_lengths,
                 trees: Vec::new(),
             },
+            subtree_offsets,
             ..SketchWriter::default()
         }
     }
@@ -95,7 +116,8 @@ impl LayerEncoder {
     /// Appends the next chunks of the first plan to the stream, and after its last chunk their entries.
     fn encode_chunks(&self, writer: &mut SketchWriter) {
         let (plan, get_offset) = (&writer.plans[0], |leaf: &PageNumber| {
-            self.locate_first_copy(*leaf).start
+            let subtree_offset = writer.subtree_offsets.get(leaf).copied();
+            subtree_offset.unwrap_or_else(|| self.locate_first_copy(*leaf).start)
         });
         let mut remainder = &plan.leaves[writer.written_leaf_count..];
         let take_run = || {
@@ -113,8 +135,10 @@ impl LayerEncoder {
             let read_leaf = |leaf: &PageNumber| Some((*leaf, self.source.read_page(*leaf).ok()?));
             let pages = Vec::from_iter(leaves.iter().filter_map(read_leaf));
             let pages = pages.iter().filter_map(|(number, page)| {
-                let page = BtreePage::parse(*number, page, self.layout.usable_size)?;
-                (!page.is_interior()).then_some((*number, page))
+                Some((
+                    *number,
+                    BtreePage::parse(*number, page, self.layout.usable_size)?,
+                ))
             });
             encode_chunk(
                 &self.get_tree_reader(),
@@ -127,7 +151,8 @@ impl LayerEncoder {
         for (run, chunk) in runs.iter().zip(chunks) {
             writer.pending_bytes.extend(chunk);
             writer.written_leaf_count += run.len();
-            (writer.chunk_entries).push([get_offset(&run[0]), writer.get_stream_length()]);
+            let entry = [get_offset(&run[0]), writer.get_stream_length()];
+            writer.chunk_entries.push(entry);
         }
         if writer.written_leaf_count == plan.leaves.len() {
             let entries = std::mem::take(&mut writer.chunk_entries);

@@ -6,7 +6,7 @@ use super::{PrefixLengths, prefix::count_shared_bytes};
 use crate::{
     PageNumber,
     btree::{
-        BtreePage, Cell, Column, INDEX_LEAF, TABLE_LEAF, get_column_length,
+        BtreePage, Cell, Column, INDEX_INTERIOR, INDEX_LEAF, TABLE_LEAF, get_column_length,
         get_local_payload_length, iter_columns, push_varint, split_record, take_varint,
     },
     frame::{compress_payload, decompress_payload},
@@ -16,13 +16,17 @@ use crate::{
 const MAX_RAW_BYTES: usize = 256 << 10;
 /// The page index locates no longer chains.
 const MAX_OVERFLOW_BYTES: u64 = 256 << 10;
-const LEAF_HEADER_BYTES: usize = 8;
+/// The low bits of a page's field in the leaf stream. The others count its cells.
+const TABLE_FLAG: u64 = 1;
+const NEEDS_CHAINS_FLAG: u64 = 2;
+const INTERIOR_FLAG: u64 = 4;
+const FLAG_BIT_COUNT: u32 = 3;
 /// SQLite's limit on the columns of a table, and a rowid.
 const MAX_COLUMN_COUNT: usize = 2001;
 /// The streams before those of the columns.
 const LEAF_STREAM: usize = 0;
 const CELL_STREAM: usize = 1;
-const ROWID_STREAM: usize = 2;
+const LINK_STREAM: usize = 2;
 const FIRST_COLUMN_STREAM: usize = 3;
 /// The tag of every integer. Other tags are serial types.
 const INTEGER_TAG: u64 = 1;
@@ -43,7 +47,7 @@ impl ColumnMask {
     }
 }
 
-/// A valid leaf page with the rows of a true one. What the sketch left out of them is zero or empty.
+/// A valid page with the rows of a true one. What the sketch left out of them is zero or empty.
 #[derive(Clone, Debug)]
 pub struct LeafSketch {
     pub page: Vec<u8>,
@@ -94,14 +98,25 @@ pub(crate) fn encode_chunk<'a>(
         vec![Vec::new(); FIRST_COLUMN_STREAM],
         Vec::<ColumnState>::new(),
     );
-    let [mut last_leaf, mut last_rowid, mut last_overflow_page] = [0; 3];
-    for (page_number, leaf) in leaves {
+    let [
+        mut last_leaf,
+        mut last_rowid,
+        mut last_overflow_page,
+        mut last_child,
+    ] = [0; 4];
+    for (page_number, leaf) in leaves.filter(|(_, page)| !(page.is_table() && page.is_interior())) {
         push_delta(
             &mut streams[LEAF_STREAM],
             &mut last_leaf,
             page_number.into(),
         );
         let (mut cell_count, mut needs_chains) = (0, false);
+        let mut children = leaf.list_children().into_iter();
+        let mut push_child = |stream: &mut _| {
+            if leaf.is_interior() {
+                push_delta(stream, &mut last_child, children.next().unwrap_or(0).into());
+            }
+        };
         for cell in leaf.iter_cells() {
             // Such a row is sketched without its chain, so that its keys are on the leaf.
             let whole_payload = read_overflowing_keys(reader, cell, mask);
@@ -170,20 +185,25 @@ pub(crate) fn encode_chunk<'a>(
                 column_count << 1 | u64::from(has_overflow),
             );
             if leaf.is_table() {
-                push_delta(&mut streams[ROWID_STREAM], &mut last_rowid, cell.rowid);
+                push_delta(&mut streams[LINK_STREAM], &mut last_rowid, cell.rowid);
             }
             if let Some(page_number) = first_overflow_page {
                 push_delta(
-                    &mut streams[ROWID_STREAM],
+                    &mut streams[LINK_STREAM],
                     &mut last_overflow_page,
                     page_number.into(),
                 );
             }
+            push_child(&mut streams[LINK_STREAM]);
             cell_count += 1;
         }
+        push_child(&mut streams[LINK_STREAM]);
         push_varint(
             &mut streams[LEAF_STREAM],
-            cell_count << 2 | u64::from(needs_chains) << 1 | u64::from(leaf.is_table()),
+            cell_count << FLAG_BIT_COUNT
+                | (INTERIOR_FLAG * u64::from(leaf.is_interior()))
+                | (NEEDS_CHAINS_FLAG * u64::from(needs_chains))
+                | (TABLE_FLAG * u64::from(leaf.is_table())),
         );
     }
     let mut raw = Vec::new();
@@ -205,6 +225,13 @@ fn choose_serial_type(value: i64) -> u64 {
         5 | 6 => 5,
         _ => 6,
     }
+}
+
+/// What a cell holds beside its record.
+struct CellLinks {
+    rowid: Option<i64>,
+    child: Option<PageNumber>,
+    first_overflow_page: PageNumber,
 }
 
 /// A record whose body ends at the size of a page.
@@ -236,8 +263,11 @@ impl RecordBuilder {
         &mut self,
         sketch: &mut LeafSketch,
         (cell_index, content_offset): (usize, &mut usize),
-        rowid: Option<i64>,
-        first_overflow_page: PageNumber,
+        CellLinks {
+            rowid,
+            child,
+            first_overflow_page,
+        }: CellLinks,
     ) -> Option<()> {
         let header_length =
             self.serial_types.len() + if self.serial_types.len() < 127 { 1 } else { 2 };
@@ -245,6 +275,7 @@ impl RecordBuilder {
         let local_length =
             get_local_payload_length(sketch.page.len(), rowid.is_some(), payload_length);
         let mut cell = Vec::with_capacity(local_length + 24);
+        cell.extend(child.into_iter().flat_map(PageNumber::to_be_bytes));
         push_varint(&mut cell, payload_length);
         rowid.inspect(|rowid| push_varint(&mut cell, *rowid as u64));
         let (body_start, local_end) = (cell.len() + header_length, cell.len() + local_length);
@@ -255,7 +286,7 @@ impl RecordBuilder {
         if (local_length as u64) < payload_length {
             cell.extend(first_overflow_page.to_be_bytes());
         }
-        let pointer_offset = LEAF_HEADER_BYTES + 2 * cell_index;
+        let pointer_offset = if child.is_some() { 12 } else { 8 } + 2 * cell_index;
         *content_offset = (content_offset.checked_sub(cell.len().max(4)))
             .filter(|offset| *offset >= pointer_offset + 2)?;
         sketch.page[*content_offset..][..cell.len()].copy_from_slice(&cell);
@@ -281,10 +312,15 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
         let length = usize::try_from(take_varint(&mut remainder)?).ok()?;
         remainder.split_off(..length)
     }));
-    let ([leaves, cells, rowids], columns) = streams.split_first_chunk_mut()?;
+    let ([leaves, cells, links], columns) = streams.split_first_chunk_mut()?;
     let columns = columns.as_chunks_mut::<2>().0;
     let mut states = vec![ColumnState::default(); columns.len()];
-    let [mut last_leaf, mut last_rowid, mut last_overflow_page] = [0; 3];
+    let [
+        mut last_leaf,
+        mut last_rowid,
+        mut last_overflow_page,
+        mut last_child,
+    ] = [0; 4];
     let mut sketch = LeafSketch {
         page: vec![0; usable_size],
         cut_strings: Vec::new(),
@@ -294,8 +330,13 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
     loop {
         let is_requested = take_delta(leaves, &mut last_leaf)? == i64::from(leaf);
         let field = take_varint(leaves)?;
-        let (cell_count, is_table) = ((field >> 2) as usize, field & 1 == 1);
-        sketch.needs_chains = field & 2 != 0;
+        let cell_count = (field >> FLAG_BIT_COUNT) as usize;
+        let [is_table, is_interior] = [TABLE_FLAG, INTERIOR_FLAG].map(|flag| field & flag != 0);
+        sketch.needs_chains = field & NEEDS_CHAINS_FLAG != 0;
+        let mut take_child = |links: &mut _| match is_interior {
+            true => take_delta(links, &mut last_child).map(|child| Some(child as PageNumber)),
+            false => Some(None),
+        };
         for cell_index in 0..cell_count {
             let field = take_varint(cells)?;
             let (column_count, has_overflow) = ((field >> 1) as usize, field & 1 == 1);
@@ -339,24 +380,33 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
                 }
             }
             let rowid = match is_table {
-                true => Some(take_delta(rowids, &mut last_rowid)?),
+                true => Some(take_delta(links, &mut last_rowid)?),
                 false => None,
             };
             let first_overflow_page = match has_overflow {
-                true => take_delta(rowids, &mut last_overflow_page)? as PageNumber,
+                true => take_delta(links, &mut last_overflow_page)? as PageNumber,
                 false => 0,
             };
+            let child = take_child(links)?;
             if is_requested {
-                record.write_cell(
-                    &mut sketch,
-                    (cell_index, &mut content_offset),
+                let links = CellLinks {
                     rowid,
+                    child,
                     first_overflow_page,
-                )?;
+                };
+                record.write_cell(&mut sketch, (cell_index, &mut content_offset), links)?;
             }
         }
+        let right_child = take_child(links)?;
         if is_requested {
-            sketch.page[0] = if is_table { TABLE_LEAF } else { INDEX_LEAF };
+            sketch.page[0] = match right_child {
+                Some(child) => {
+                    sketch.page[8..12].copy_from_slice(&child.to_be_bytes());
+                    INDEX_INTERIOR
+                }
+                None if is_table => TABLE_LEAF,
+                None => INDEX_LEAF,
+            };
             sketch.page[3..5].copy_from_slice(&(cell_count as u16).to_be_bytes());
             sketch.page[5..7].copy_from_slice(&(content_offset as u16).to_be_bytes());
             return Some(sketch);
@@ -403,7 +453,16 @@ mod tests {
                 &vec![1; body_length as usize],
                 USABLE_SIZE,
             );
-            (record.write_cell(&mut leaf, (index, &mut content_offset), Some(rowid), 77)).unwrap();
+            (record.write_cell(
+                &mut leaf,
+                (index, &mut content_offset),
+                CellLinks {
+                    rowid: Some(rowid),
+                    child: None,
+                    first_overflow_page: 77,
+                },
+            ))
+            .unwrap();
         }
         (leaf.page[0], leaf.page[4]) = (TABLE_LEAF, rows.len() as u8);
         leaf.page

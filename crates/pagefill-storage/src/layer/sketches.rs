@@ -157,7 +157,10 @@ impl Layer {
     /// Returns the sketch of the version of `leaf` in this layer, if it is local. It reads the disk.
     pub fn read_sketch(&self, leaf: PageNumber, usable_size: usize) -> Option<LeafSketch> {
         self.iter_sketched_trees().next()?;
-        let frame_offset = self.locate_page(leaf)?.start;
+        let frame_offset = match self.find_subtree(leaf) {
+            Some(subtree) => subtree.start,
+            None => self.locate_page(leaf)?.start,
+        };
         let tree = self
             .iter_sketched_trees()
             .find(|tree| tree.frame_offsets.contains(&frame_offset))?;

@@ -144,6 +144,8 @@ async fn measure_request(
     let backend = TracingStore::new(objects);
     let tuning = Tuning {
         duplicates_disabled: true,
+        // It would take the latency of the measured reads for congestion.
+        scheduler_disabled: true,
         ..Tuning::default()
     };
     let store = Store::from_object_store(backend.clone(), tuning);
