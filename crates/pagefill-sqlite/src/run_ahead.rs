@@ -130,6 +130,17 @@ fn has_triggers(session: &mut Session) -> bool {
     matches!(&results[..], [StreamResult::Ok { response: StreamResponse::Execute { result } }] if !result.rows.is_empty())
 }
 
+/// Returns whether a statement has the word `LIMIT`, in a string or not.
+fn has_limit(workload: &Workload) -> bool {
+    let mut has_limit = false;
+    (workload.stored_sql).visit_statements(&workload.requests, |sql, _| {
+        let mut words =
+            sql.split(|character: char| !character.is_alphanumeric() && character != '_');
+        has_limit = has_limit || words.any(|word| word.eq_ignore_ascii_case("LIMIT"));
+    });
+    has_limit
+}
+
 impl RunAhead {
     pub fn new(volume: Arc<Volume>, options: DatabaseOptions) -> Self {
         Self {
@@ -175,9 +186,11 @@ impl RunAhead {
         let (mut pass_count, mut rows) = (0, Vec::new());
         if let Some(session) = &mut session {
             let copies_rows = workload.intent != Intent::ReadOnly && has_triggers(session);
+            let has_limit = has_limit(workload);
             file.lock().trace.sketches = SketchReader::new(&self.volume, workload);
             loop {
                 file.lock().trace.copies_rows = copies_rows;
+                file.lock().trace.has_limit = has_limit;
                 let shared_file = file.clone();
                 let should_stop = Arc::new(move || shared_file.lock().trace.take_step());
                 rows = session.speculate(

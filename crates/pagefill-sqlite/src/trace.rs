@@ -29,6 +29,12 @@ const SUBTREE_SCAN_COST: usize = 24;
 const SUBTREE_BUDGET_COST: usize = 6;
 /// A page behind a placeholder is less likely to be needed than one behind a sketch, which counts 1.
 const PLACEHOLDER_BUDGET_COST: usize = 2;
+/// A placeholder's rows seldom pass a condition, so a statement with a `LIMIT` only looks like a scan.
+/// Its run may cost this much, and `LIMITED_COST_PER_TRUE_LEAF` more for each leaf that it has really read.
+const INITIAL_LIMITED_COST: usize = 32;
+const LIMITED_COST_PER_TRUE_LEAF: usize = 3;
+/// After so many true leaves it becomes a scan like any other.
+const MAX_LIMITED_LEAF_COUNT: usize = 96;
 /// Each edge may cause the read of a part.
 const MAX_EDGE_COUNT: usize = 64;
 /// A pass ends this long after its latest miss, as a placeholder can make a recursive query endless.
@@ -130,6 +136,8 @@ impl PredictedMisses {
 struct Run {
     last: Location,
     cost: usize,
+    /// The present leaves before and among its misses.
+    true_leaf_count: usize,
     scan: FoundScan,
 }
 
@@ -159,6 +167,8 @@ pub(crate) struct Trace {
     /// Whether a table's placeholder repeats a true row. That passes most conditions and so fires
     /// the triggers, but makes the pass fetch the index leaves of the wrong row too.
     pub copies_rows: bool,
+    /// Whether a statement has a `LIMIT`.
+    pub has_limit: bool,
     usable_size: usize,
     tracker: TreeTracker,
     chains: ChainTracker,
@@ -195,43 +205,61 @@ impl Trace {
             || self.misses.scan.is_some()
     }
 
-    /// `miss_cost` is zero for a present page.
-    fn extend_run(&mut self, page_number: PageNumber, location: &Location, miss_cost: usize) {
+    /// Adds a page to the run of its level. Fails if the run has too many misses for its present leaves.
+    fn extend_run(
+        &mut self,
+        page_number: PageNumber,
+        location: &Location,
+        is_present: bool,
+        is_subtree: bool,
+    ) -> Result<(), FileError> {
         let mut path = location.list_path();
         let key = (path[0], path.len());
-        path.extend((miss_cost == SUBTREE_SCAN_COST).then_some(page_number));
-        let previous = self.runs.remove(&key).filter(|run| run.cost > 0);
-        let (cost, mut scan) =
-            match previous.and_then(|run| Some((run.find_direction(location)?, run))) {
-                Some((direction, run)) => (
-                    run.cost + miss_cost,
-                    FoundScan {
-                        direction,
-                        ..run.scan
-                    },
-                ),
-                None => (
-                    miss_cost,
-                    FoundScan {
-                        path,
-                        direction: ScanDirection::Forward,
-                        pages: BTreeSet::new(),
-                        usable_size: self.usable_size,
-                    },
-                ),
-            };
-        scan.pages.extend((miss_cost > 0).then_some(page_number));
-        match cost >= SCAN_COST {
-            true => self.misses.scan = Some(scan),
-            false => drop(self.runs.insert(
-                key,
-                Run {
-                    last: location.clone(),
-                    cost,
-                    scan,
+        path.extend((is_subtree && !is_present).then_some(page_number));
+        let previous =
+            (self.runs.remove(&key)).and_then(|run| Some((run.find_direction(location)?, run)));
+        let true_leaf_count = previous.as_ref().map_or(0, |(_, run)| run.true_leaf_count);
+        let (cost, scan) = match previous.filter(|(_, run)| run.cost > 0) {
+            Some((direction, run)) => (
+                run.cost,
+                FoundScan {
+                    direction,
+                    ..run.scan
                 },
-            )),
+            ),
+            None => (
+                0,
+                FoundScan {
+                    path,
+                    direction: ScanDirection::Forward,
+                    pages: BTreeSet::new(),
+                    usable_size: self.usable_size,
+                },
+            ),
+        };
+        let mut run = Run {
+            last: location.clone(),
+            cost,
+            true_leaf_count,
+            scan,
+        };
+        let weight = if is_subtree { SUBTREE_SCAN_COST } else { 1 };
+        match is_present {
+            true => run.true_leaf_count += weight,
+            false => run.cost += weight,
         }
+        run.scan.pages.extend((!is_present).then_some(page_number));
+        let is_limited = self.has_limit && true_leaf_count < MAX_LIMITED_LEAF_COUNT;
+        if is_limited
+            && run.cost > INITIAL_LIMITED_COST + true_leaf_count * LIMITED_COST_PER_TRUE_LEAF
+        {
+            return Err(FileError::SpeculationEnded);
+        }
+        match run.cost >= SCAN_COST && !is_limited {
+            true => self.misses.scan = Some(run.scan),
+            false => drop(self.runs.insert(key, run)),
+        }
+        Ok(())
     }
 
     fn record_edge(&mut self, parent: PageNumber, child: PageNumber) {
@@ -327,17 +355,9 @@ impl Trace {
         let is_full_text = !self.is_write
             && (location.as_ref())
                 .is_some_and(|location| self.tracker.is_in_full_text_index(location));
-        let is_subtree = !is_present && volume.is_subtree_root(page_number);
+        let is_subtree = (!is_present || self.has_limit) && volume.is_subtree_root(page_number);
         if let Some(location) = &location {
-            self.extend_run(
-                page_number,
-                location,
-                if is_subtree {
-                    SUBTREE_SCAN_COST
-                } else {
-                    usize::from(!is_present)
-                },
-            );
+            self.extend_run(page_number, location, is_present, is_subtree)?;
         }
         // A missing parent without a sketch was read as its outline, whose children stand for whole runs.
         let parent = (location.as_ref()).map(|location| location.parent.page_number);

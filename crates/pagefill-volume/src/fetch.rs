@@ -19,7 +19,9 @@ use crate::{Volume, VolumeError};
 pub(crate) const MAX_READ_BYTES: u64 = 2 << 20;
 /// More misses than this at once are a bulk access: they are coalesced widely and sent as prefetch.
 const MAX_URGENT_PAGE_COUNT: usize = 256;
-const URGENT_GAP_BYTES: u64 = 8 << 10;
+const URGENT_GAP_BYTES: u64 = 4 << 10;
+/// A fetch reads overflow chains that nobody has asked for yet only up to this size in each layer.
+const MAX_SPECULATIVE_CHAIN_BYTES: u64 = 512 << 10;
 pub(crate) const BULK_GAP_BYTES: u64 = 64 << 10;
 /// A round achieves nothing when compaction replaces a layer while it is being read.
 const MAX_ROUND_COUNT: usize = 16;
@@ -75,6 +77,33 @@ pub(crate) fn check_unassigned_pages(pages: &RoaringBitmap) -> Result<(), Volume
         }),
         None => Ok(()),
     }
+}
+
+fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}
+
+/// Returns the largest gap between `frames` to read through. Those gaps add up to about the frames' own size at most.
+fn choose_bulk_gap(frames: &[Range<u64>]) -> u64 {
+    let mut frames = frames.to_vec();
+    frames.sort_unstable_by_key(|frame| frame.start);
+    frames.dedup();
+    let mut gaps = Vec::from_iter(
+        frames
+            .windows(2)
+            .map(|pair| pair[1].start.saturating_sub(pair[0].end)),
+    );
+    gaps.sort_unstable();
+    let mut budget_bytes = sum_lengths(&frames);
+    let is_over_budget = |gap: &u64| {
+        let is_over_budget = *gap > budget_bytes;
+        budget_bytes = budget_bytes.saturating_sub(*gap);
+        is_over_budget
+    };
+    let first_unread_gap = gaps.into_iter().find(is_over_budget);
+    first_unread_gap.map_or(BULK_GAP_BYTES, |gap| {
+        (gap - 1).clamp(URGENT_GAP_BYTES, BULK_GAP_BYTES)
+    })
 }
 
 impl Volume {
@@ -188,8 +217,11 @@ impl Volume {
         priority: Priority,
     ) {
         for layer in &stack.layers {
-            let chains = pages.iter().filter_map(|page| layer.locate_chains(page));
-            for range in layer.coalesce_frames(chains.collect(), URGENT_GAP_BYTES, MAX_READ_BYTES) {
+            let chains = Vec::from_iter(pages.iter().filter_map(|page| layer.locate_chains(page)));
+            if sum_lengths(&chains) > MAX_SPECULATIVE_CHAIN_BYTES {
+                continue;
+            }
+            for range in layer.coalesce_frames(chains, URGENT_GAP_BYTES, MAX_READ_BYTES) {
                 drop(self.start_read(layer, range, 0, priority));
             }
         }
@@ -212,10 +244,9 @@ impl Volume {
         options: FetchOptions,
     ) -> Result<(), VolumeError> {
         let is_bulk = pages.len() > MAX_URGENT_PAGE_COUNT;
-        let (priority, max_gap) = if is_bulk {
-            (Priority::Prefetch, BULK_GAP_BYTES)
-        } else {
-            (Priority::Urgent.in_round_of(pages.len()), URGENT_GAP_BYTES)
+        let priority = match is_bulk {
+            true => Priority::Prefetch,
+            false => Priority::Urgent.in_round_of(pages.len()),
         };
         let mut descents = Vec::new();
         let mut indexed_pages = RoaringBitmap::new();
@@ -238,6 +269,11 @@ impl Volume {
             let frames = layer
                 .locate_pages(&pages.iter().collect::<Vec<_>>(), priority)
                 .await?;
+            let max_gap = if is_bulk {
+                choose_bulk_gap(&frames)
+            } else {
+                URGENT_GAP_BYTES
+            };
             let ranges = layer.coalesce_frames(frames, max_gap, MAX_READ_BYTES);
             let reads: Vec<_> = ranges
                 .into_iter()

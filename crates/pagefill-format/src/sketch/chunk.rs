@@ -125,6 +125,8 @@ pub(crate) fn encode_chunk<'a>(
             let (mut header, mut body) = split_record(payload).unwrap_or_default();
             let first_overflow_page = cell.first_overflow_page.filter(|_| whole_payload.is_none());
             let has_overflow = first_overflow_page.is_some();
+            // Lengths decide which columns overflow, and when a page without rowids splits.
+            let keeps_lengths = has_overflow || (!leaf.is_table() && whole_payload.is_none());
             let serial_types = std::iter::from_fn(|| take_varint(&mut header));
             let mut column_count = 0;
             for (index, serial_type) in serial_types.take(MAX_COLUMN_COUNT).enumerate() {
@@ -143,8 +145,7 @@ pub(crate) fn encode_chunk<'a>(
                     0 | 10 | 11 => tags.push(0),
                     1..=6 | 8 | 9 => {
                         let value = Column { serial_type, bytes }.to_integer().unwrap_or(0);
-                        // The length of an overflowing record decides which columns are on its leaf.
-                        let omitted_value = match has_overflow && length > 0 {
+                        let omitted_value = match keeps_lengths && length > 0 {
                             true => 1 << (8 * length - 2),
                             false => 0,
                         };
@@ -158,7 +159,7 @@ pub(crate) fn encode_chunk<'a>(
                     }
                     _ => {
                         let is_kept = mask.contains(index);
-                        let has_length = is_kept || has_overflow || serial_type == 7;
+                        let has_length = is_kept || keeps_lengths || serial_type == 7;
                         let prefix_length =
                             prefix_lengths.get_prefix_length(length).min(bytes.len());
                         let prefix = &bytes[..if is_kept { prefix_length } else { 0 }];

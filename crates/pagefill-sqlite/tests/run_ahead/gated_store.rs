@@ -51,6 +51,14 @@ impl GatedStore {
         (0..ranges.len()).filter(is_new).count()
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        let get_length = |range: &Option<GetRange>| match range {
+            Some(GetRange::Bounded(range)) => range.end - range.start,
+            _ => 0,
+        };
+        self.gate.borrow().ranges.iter().map(get_length).sum()
+    }
+
     pub async fn wait_for_ranges(&self, count: usize) {
         let mut gate = self.gate.subscribe();
         let wait = gate.wait_for(|gate| gate.ranges.len() >= count);

@@ -1,5 +1,6 @@
 //! Run-ahead must change no result, and must bring serial misses down to a query's dependency depth.
 
+mod bytes;
 mod first_round;
 mod gated_store;
 mod limits;
@@ -125,6 +126,7 @@ impl Fixture {
     async fn execute(&self, statements: &[&str], is_run_ahead_disabled: bool) -> (Execution, u64) {
         let database = self.open_standby(is_run_ahead_disabled).await;
         let (volume, workload) = (database.volume.clone(), create_workload(statements));
+        self.backend.stall_next_ranges(0);
         let initial_page_count = volume.count_present_pages();
         let expected = execute_in_stock_sqlite(&self.directory.path().join("source.db"), &workload);
         let execution = run_blocking(move || {

@@ -100,3 +100,21 @@ async fn utf16_keys_take_one_round() {
     )
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_interior_pages_of_wide_rows_take_no_further_round() {
+    // The lowest interior pages are over 10 MB, and a standby has 8 MiB.
+    let schema = "PRAGMA page_size = 4096;
+        CREATE TABLE visits (id INTEGER PRIMARY KEY, previous_id, summary TEXT) WITHOUT ROWID;
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 80000)
+        INSERT INTO visits SELECT n, n * 7919 % 79999 + 1, printf('%0900d', n) FROM series;";
+    let fixture = Fixture::new(schema).await;
+    let sql = "WITH RECURSIVE history (id, summary, depth) AS (SELECT 4321, '', 0 UNION ALL
+        SELECT previous_id, visits.summary, depth + 1 FROM history JOIN visits USING (id) WHERE depth < 12)
+        SELECT summary FROM history";
+    let read_count = fixture
+        .count_single_round_reads(Stmt::new(sql, Vec::new()))
+        .await;
+    assert!((13..=30).contains(&read_count), "{read_count} reads");
+    fixture.execute(&[sql], false).await;
+}
