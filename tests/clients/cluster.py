@@ -84,6 +84,14 @@ class Cluster:
         )
         wait_until_ready(f"http://{self.addresses[node_id]}/health")
 
+    def start_proxy(self, *server_addresses: str) -> str:
+        """Starts `pagefill proxy`, and returns its address."""
+        (address,) = allocate_addresses(1, self.stack)
+        urls = ",".join(server_addresses)
+        self.start_process(f"proxy-{address}", f"proxy --listen {address} --url {urls}")
+        wait_until_ready(f"http://{address}/health")
+        return address
+
     def run_backup_command(self, command: str, file: Path, tenant: str = TENANT) -> None:
         arguments = [self.binary, command, *self.store_flags.split(), tenant, str(file)]
         subprocess.run(arguments, env=CREDENTIALS, check=True, stdout=subprocess.DEVNULL)

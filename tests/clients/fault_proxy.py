@@ -47,6 +47,11 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
+        if "/keyed/" in self.path and not self.server.forwards_keys:
+            self.send_response_only(404)
+            self.send_header("content-length", "0")
+            self.end_headers()
+            return
         self.server.request_bodies.append(body)
         text, fault = self.server.rule
         self.close_connection = True
@@ -74,6 +79,8 @@ class FaultProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.upstream_addresses = upstream_addresses
         self.address = f"127.0.0.1:{self.server_address[1]}"
+        # Otherwise it has no endpoint for keyed requests, like `0fdca77`, so no driver hides a fault.
+        self.forwards_keys = False
         self.rule: tuple[str, Fault | None] = ("", None)
         self.request_bodies: list[bytes] = []
         self.socket_count = 0

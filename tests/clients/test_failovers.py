@@ -17,7 +17,9 @@ from cluster import TENANT, TIMEOUT_SECONDS, Cluster, send_request, start_cluste
 SOURCE_DIRECTORY = Path(__file__).parent
 
 
-def run_client(cluster: Cluster, scheme: str, durability: str, command: list[str]) -> None:
+def run_client(
+    cluster: Cluster, scheme: str, durability: str, command: list[str], uses_proxy: bool = False
+) -> None:
     token = cluster.create_token(TENANT)
     cluster.call_tenant_api("PUT", "a")
     # A write gives the tenant an owner; the client then connects to another server.
@@ -28,8 +30,12 @@ def run_client(cluster: Cluster, scheme: str, durability: str, command: list[str
     send_request("PATCH", url, cluster.admin_token, {"durability": durability})
     owner = cluster.get_owner("a")
     gateway = next(node_id for node_id in cluster.addresses if node_id != owner)
+    # The proxy knows only the server that will be lost.
+    entry = (
+        cluster.start_proxy(cluster.addresses[owner]) if uses_proxy else cluster.addresses[gateway]
+    )
     environment = os.environ | {
-        "DATABASE_URL": f"{scheme}://{cluster.addresses[gateway]}/t/{TENANT}/",
+        "DATABASE_URL": f"{scheme}://{entry}/t/{TENANT}/",
         "AUTH_TOKEN": token,
         "READ_ONLY_TOKEN": cluster.create_token(TENANT, "--read-only"),
     }
@@ -59,6 +65,13 @@ def run_client(cluster: Cluster, scheme: str, durability: str, command: list[str
 def test_client_survives_the_loss_of_the_owner(program: str, scheme: str, durability: str) -> None:
     with start_cluster(os.environ["PAGEFILL_BINARY"]) as cluster:
         run_client(cluster, scheme, durability, ["node", "--import", "tsx", program])
+
+
+@pytest.mark.parametrize("scheme", ["http", "ws"])
+@pytest.mark.parametrize("program", ["drizzle.ts", "open-transaction.ts"])
+def test_proxy_hides_the_loss_of_its_only_seed(program: str, scheme: str) -> None:
+    with start_cluster(os.environ["PAGEFILL_BINARY"]) as cluster:
+        run_client(cluster, scheme, "bucket", ["node", "--import", "tsx", program], uses_proxy=True)
 
 
 @pytest.mark.parametrize("durability", ["bucket", "replicated"])

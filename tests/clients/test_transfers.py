@@ -123,6 +123,8 @@ class Workload:
 
 class TransferTestCase(TenantTestCase):
     durability: str
+    # Whether the drivers have idempotency keys, and JavaScript programs a `pagefill proxy`.
+    has_failover = False
 
     def wait_until(self, predicate: Callable[[], object]) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -152,7 +154,11 @@ class TransferTestCase(TenantTestCase):
         for name, command in COMMANDS.items():
             addresses = addresses[1:] + addresses[:1]
             self.proxies[name] = self.enterContext(FaultProxy(*addresses))
-            url = f"http://{self.proxies[name].address}/t/{self.tenant}/"
+            self.proxies[name].forwards_keys = self.has_failover
+            address = self.proxies[name].address
+            if self.has_failover and command[0] == "node":
+                address = self.cluster.start_proxy(address)
+            url = f"http://{address}/t/{self.tenant}/"
             process = subprocess.Popen(
                 command,
                 cwd=SOURCE_DIRECTORY / "javascript",
@@ -236,6 +242,8 @@ class TransferTestCase(TenantTestCase):
         check_history(
             transfers, reads, [row[0] for row in applied_ids], [row[0] for row in balances]
         )
+        if self.has_failover:
+            self.assertFalse([item for item in transfers if item.outcome == "OUTCOME_UNKNOWN"])
         self.assertEqual(self.query_rows("PRAGMA integrity_check"), [("ok",)])
 
 
@@ -251,6 +259,14 @@ class ReplicatedTransferTest(TransferTestCase):
 
     def test_every_answer_holds_through_the_loss_of_owners(self) -> None:
         self.check_transfers()
+
+
+class BucketFailoverTest(BucketTransferTest):
+    has_failover = True
+
+
+class ReplicatedFailoverTest(ReplicatedTransferTest):
+    has_failover = True
 
 
 BALANCES = [-5, 5] + [0] * (ACCOUNT_COUNT - 2)

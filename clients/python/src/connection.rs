@@ -218,12 +218,16 @@ impl Connection {
         token: &str,
         timeout_seconds: f64,
         root_certificates: Option<Vec<u8>>,
+        seeds_only: bool,
         is_async: bool,
     ) -> PyResult<Self> {
         let timeout = Duration::try_from_secs_f64(timeout_seconds).unwrap_or(Duration::MAX);
         let config = Config::new(url).and_then(|config| config.with_token(token));
         let config = config.map_err(|error| convert_error(py, &error))?;
-        let config = config.with_timeout(timeout).with_client_name(CLIENT_NAME);
+        let mut config = config.with_timeout(timeout).with_client_name(CLIENT_NAME);
+        if seeds_only {
+            config = config.with_seeds_only();
+        }
         let executor = Executor::get(is_async)?;
         let client = executor.get_client(py, &root_certificates)?;
         Ok(Self {

@@ -25,6 +25,11 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
+        if "/keyed/" in self.path:
+            self.send_response_only(404)
+            self.send_header("content-length", "0")
+            self.end_headers()
+            return
         fault = None if self.server.spared_count > 0 else self.server.fault
         self.server.spared_count -= 1
         self.server.request_count += 1
@@ -51,7 +56,10 @@ class Handler(BaseHTTPRequestHandler):
 
 
 class FaultProxy(ThreadingHTTPServer):
-    """Applies `fault` to every request while it is set."""
+    """Applies `fault` to every request while it is set.
+
+    Like `0fdca77`, it has no endpoint for keyed requests, so the driver cannot hide the fault.
+    """
 
     def __init__(self, tenant_url: str) -> None:
         super().__init__(("127.0.0.1", 0), Handler)

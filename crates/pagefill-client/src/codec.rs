@@ -3,15 +3,21 @@
 //! The envelopes are flat structs. Serde would copy each row several times to find the tags of the
 //! enums in `pagefill_hrana`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use hyper::header::RETRY_AFTER;
 use hyper::{Response, StatusCode};
-use pagefill_hrana::{Col, DescribeParam, Error as WireError, Value};
+use pagefill_hrana::{Col, DescribeParam, Error as WireError, RETRY_AFTER_HEADER, Value};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use crate::Error;
-use crate::request::Request;
+use crate::effects::Effects;
+use crate::request::{BatonInspector, Request, RequestKind};
 
 const RESTART_BATON_HEADER: &str = "x-pagefill-restart-baton";
+const KEY_REFUSED_HEADER: &str = "pagefill-key-refused";
 const MAX_QUOTED_BODY_BYTES: usize = 200;
 
 /// A request that has no results.
@@ -20,6 +26,19 @@ pub(crate) struct Failure {
     pub may_have_run: bool,
     /// With `STREAM_EXPIRED`, a new stream that has the counters of the expired one.
     pub restart_baton: Option<String>,
+    pub remedy: Option<Remedy>,
+}
+
+/// The change with which a refused request may succeed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    Wait(Duration),
+    /// The request's server or the tenant's owner predates idempotency keys.
+    OmitKey,
+    /// The key's time or position is out of range.
+    ReplaceKey,
+    /// The server belongs to another cluster than the route.
+    DiscardRoute,
 }
 
 impl Failure {
@@ -28,6 +47,7 @@ impl Failure {
             error,
             may_have_run: false,
             restart_baton: None,
+            remedy: None,
         }
     }
 
@@ -38,9 +58,30 @@ impl Failure {
         }
     }
 
+    /// Returns whether the request may succeed on another server.
+    pub fn is_server_fault(&self) -> bool {
+        self.remedy.is_none() && (self.may_have_run || self.error.code() == "UNAVAILABLE")
+    }
+
+    /// Returns whether the stream has expired, and the request has committed nothing.
+    pub fn is_stream_lost(&self, effects: &Effects) -> bool {
+        self.error.code() == "STREAM_EXPIRED" && !(self.may_have_run && effects.may_commit)
+    }
+
+    /// Returns the error for the application.
+    pub fn into_error(self, effects: &Effects) -> Error {
+        match self.may_have_run && effects.may_commit {
+            true => Error::new(
+                "OUTCOME_UNKNOWN",
+                format!("the commit may have been applied: {}", self.error.message()),
+            ),
+            false => self.error,
+        }
+    }
+
     fn from_server(error: WireError) -> Self {
         match error.code.as_str() {
-            // The stream restores this code if the request can commit.
+            // `into_error` restores this code if the request can commit.
             "OUTCOME_UNKNOWN" => Self::possibly_run(Error::new("UNAVAILABLE", error.message)),
             _ => Self::not_run(error.into()),
         }
@@ -85,7 +126,16 @@ pub(crate) struct Reply {
     pub baton: Option<String>,
     pub is_autocommit: bool,
     /// One for each of the requests that were passed to `Request::pipeline`; one for a cursor.
+    /// Of a relayed request, only that of its probe.
     pub results: Vec<Result<RequestResult, WireError>>,
+    /// The body after its baton, without the result of a relayed request's probe.
+    pub content: Bytes,
+}
+
+#[derive(Deserialize)]
+struct EncodedPipelineBody<'a> {
+    #[serde(borrow)]
+    results: Vec<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -133,15 +183,81 @@ struct CursorLine {
 pub(crate) fn decode_response(
     request: &Request,
     response: &Response<Bytes>,
+    has_key: bool,
 ) -> Result<Reply, Failure> {
-    if response.status() != StatusCode::OK {
-        return Err(decode_error(response));
+    let body = response.body();
+    if !response.status().is_success() {
+        let mut failure = decode_error(response);
+        failure.remedy = find_remedy(response, failure.error.code(), has_key);
+        failure.may_have_run &= failure.remedy != Some(Remedy::ReplaceKey);
+        return Err(failure);
     }
     // One validation of the whole body is faster than one for each string.
-    let body = str::from_utf8(response.body()).map_err(Failure::from_invalid_response)?;
-    match request.is_cursor {
-        true => decode_cursor(request, body),
-        false => decode_pipeline(request, body),
+    let decode_text = || str::from_utf8(body).map_err(Failure::from_invalid_response);
+    let get_content =
+        || split_baton(request.kind, body).map_or_else(|| body.clone(), |(_, content)| content);
+    match (request.kind, request.baton_inspector) {
+        (RequestKind::Dump | RequestKind::Heartbeat, _) => Ok(Reply {
+            baton: None,
+            is_autocommit: true,
+            results: Vec::new(),
+            content: body.clone(),
+        }),
+        (_, Some(inspector)) => decode_relayed(request, body, inspector),
+        (RequestKind::Cursor, None) => decode_cursor(request, decode_text()?, get_content()),
+        (RequestKind::Pipeline, None) => decode_pipeline(request, decode_text()?, get_content()),
+    }
+}
+
+/// Every server starts a pipeline's response with the baton, and has it in a cursor's first line.
+fn split_baton(kind: RequestKind, body: &Bytes) -> Option<(Option<String>, Bytes)> {
+    if kind == RequestKind::Cursor {
+        let length = body.iter().position(|byte| *byte == b'\n')?;
+        let line: CursorLine = serde_json::from_slice(&body[..length]).ok()?;
+        return Some((line.baton, body.slice(length + 1..)));
+    }
+    let text = body.strip_prefix(br#"{"baton":"#)?;
+    let length = text.iter().position(|byte| b",}".contains(byte))?;
+    let baton = serde_json::from_slice(&text[..length]).ok()?;
+    Some((baton, body.slice_ref(&text[length..])))
+}
+
+fn decode_relayed(
+    request: &Request,
+    body: &Bytes,
+    inspector: BatonInspector,
+) -> Result<Reply, Failure> {
+    let (baton, mut content) = split_baton(request.kind, body)
+        .ok_or_else(|| Failure::from_invalid_response("it does not start with a baton"))?;
+    let mut probe_result = None;
+    if request.has_probe {
+        let EncodedPipelineBody { mut results } =
+            serde_json::from_slice(body).map_err(Failure::from_invalid_response)?;
+        let entry = (results.pop()).and_then(|entry| serde_json::from_str(entry.get()).ok());
+        probe_result = entry.and_then(|entry: PipelineEntry| Some(Ok(entry.response?.result)));
+        let results = serde_json::to_string(&results).expect("the results are valid JSON");
+        content = format!(r#","base_url":null,"results":{results}}}"#).into();
+    }
+    Ok(Reply {
+        is_autocommit: !baton.as_deref().is_some_and(inspector),
+        baton,
+        results: probe_result.into_iter().collect(),
+        content,
+    })
+}
+
+fn find_remedy(response: &Response<Bytes>, code: &str, has_key: bool) -> Option<Remedy> {
+    let headers = response.headers();
+    let parse_header = |name: &str| headers.get(name)?.to_str().ok()?.trim().parse().ok();
+    match (response.status().as_u16(), code) {
+        (421, _) => Some(Remedy::DiscardRoute),
+        (404, "TENANT_NOT_FOUND") => None,
+        (404, _) | (503, "KEYS_UNAVAILABLE") if has_key => Some(Remedy::OmitKey),
+        (500, _) if has_key && headers.contains_key(KEY_REFUSED_HEADER) => Some(Remedy::ReplaceKey),
+        (_, "OVERLOADED") => (parse_header(RETRY_AFTER_HEADER).map(Duration::from_millis))
+            .or_else(|| parse_header(RETRY_AFTER.as_str()).map(Duration::from_secs))
+            .map(Remedy::Wait),
+        _ => None,
     }
 }
 
@@ -153,7 +269,8 @@ fn decode_error(response: &Response<Bytes>) -> Failure {
         is_refusal
             || matches!(
                 (status.as_u16(), error.code.as_str()),
-                (500, "OUTCOME_UNKNOWN" | "INTERNAL") | (503, "UNAVAILABLE")
+                (500, "OUTCOME_UNKNOWN" | "INTERNAL")
+                    | (503, "UNAVAILABLE" | "OVERLOADED" | "KEYS_UNAVAILABLE")
             )
     };
     if let Some(error) = serde_json::from_slice(body).ok().filter(is_from_server) {
@@ -172,7 +289,7 @@ fn decode_error(response: &Response<Bytes>) -> Failure {
     }
 }
 
-fn decode_pipeline(request: &Request, body: &str) -> Result<Reply, Failure> {
+fn decode_pipeline(request: &Request, body: &str, content: Bytes) -> Result<Reply, Failure> {
     let PipelineBody { baton, mut results } =
         serde_json::from_str(body).map_err(Failure::from_invalid_response)?;
     let is_complete = results.len() == request.item_count;
@@ -193,6 +310,7 @@ fn decode_pipeline(request: &Request, body: &str) -> Result<Reply, Failure> {
             baton,
             is_autocommit,
             results,
+            content,
         }),
         _ => Err(Failure::from_invalid_response(
             "its results do not match the request",
@@ -200,7 +318,7 @@ fn decode_pipeline(request: &Request, body: &str) -> Result<Reply, Failure> {
     }
 }
 
-fn decode_cursor(request: &Request, body: &str) -> Result<Reply, Failure> {
+fn decode_cursor(request: &Request, body: &str, content: Bytes) -> Result<Reply, Failure> {
     let step_count = request.item_count;
     let mut result = RequestResult {
         step_results: (0..step_count).map(|_| None).collect(),
@@ -243,5 +361,6 @@ fn decode_cursor(request: &Request, body: &str) -> Result<Reply, Failure> {
         is_autocommit: result.get_step_result(probe_index).is_some()
             || result.get_step_error(probe_index).is_some(),
         results: vec![Ok(result)],
+        content,
     })
 }

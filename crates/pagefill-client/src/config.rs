@@ -1,6 +1,7 @@
 //! The URLs, token and timeout of one tenant.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,23 @@ const DEFAULT_CLIENT_NAME: &str = concat!("pagefill-client/", env!("CARGO_PKG_VE
 pub(crate) struct Origin {
     pub host: String,
     pub port: u16,
-    pub has_tls: bool,
+    /// With TLS, the name that the server's certificate must have.
+    pub tls_name: Option<String>,
+}
+
+impl Origin {
+    fn is_loopback(&self) -> bool {
+        self.host.rsplit('.').next() == Some("localhost")
+            || (self.host.parse()).is_ok_and(|address: IpAddr| address.is_loopback())
+    }
+
+    /// Ranks how well the way to this server protects a token.
+    fn get_protection_level(&self) -> u8 {
+        match self.tls_name {
+            Some(_) => 2,
+            None => self.is_loopback().into(),
+        }
+    }
 }
 
 impl fmt::Display for Origin {
@@ -39,7 +56,10 @@ pub(crate) struct Endpoint {
     pub origin: Origin,
     pub host_header: HeaderValue,
     pub pipeline_path: Uri,
+    pub keyed_path: Uri,
+    pub heartbeat_path: Uri,
     pub cursor_path: Uri,
+    pub dump_path: Uri,
 }
 
 impl Endpoint {
@@ -72,17 +92,44 @@ impl Endpoint {
             let path = format!("{}/{suffix}", uri.path().trim_end_matches('/'));
             path.parse().map_err(|_| report_invalid())
         };
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
         Ok(Self {
             url: url.to_owned(),
             origin: Origin {
-                host: authority.host().trim_matches(['[', ']']).to_owned(),
+                tls_name: has_tls.then(|| host.clone()),
+                host,
                 port,
-                has_tls,
             },
             host_header: authority.as_str().parse().map_err(|_| report_invalid())?,
             pipeline_path: join_path("v3/pipeline")?,
+            keyed_path: join_path("v3/keyed/pipeline")?,
+            heartbeat_path: join_path("v3/keyed/heartbeat")?,
             cursor_path: join_path("v3/cursor")?,
+            dump_path: join_path("dump")?,
         })
+    }
+
+    /// Parses a URL that a server has advertised. Returns `None` if a token would be less protected
+    /// there than at one of `seeds`, or if it is a loopback address of another machine.
+    pub fn parse_member(url: &str, seeds: &[Arc<Self>]) -> Option<Self> {
+        let mut member = Self::parse(url).ok()?;
+        let origin = &mut member.origin;
+        let is_allowed = |seed: &Arc<Self>| {
+            origin.get_protection_level() >= seed.origin.get_protection_level()
+                && (seed.origin.is_loopback() || !origin.is_loopback())
+        };
+        if !seeds.iter().all(is_allowed) {
+            return None;
+        }
+        // Servers behind one DNS name share its certificate, which seldom lists their addresses.
+        let same_seed = seeds.iter().find(|seed| seed.origin.host == origin.host);
+        if origin.host.parse::<IpAddr>().is_ok()
+            && let Some(name) = &same_seed.unwrap_or(&seeds[0]).origin.tls_name
+            && name.parse::<IpAddr>().is_err()
+        {
+            origin.tls_name = Some(name.clone());
+        }
+        Some(member)
     }
 
     /// Returns the tenant that the path names, if it ends in `/t/TENANT/`.
@@ -95,28 +142,35 @@ impl Endpoint {
 /// How to reach one tenant. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct Config {
-    pub(crate) endpoints: Arc<[Endpoint]>,
+    /// The text of `seeds`. Connections with the same text share what they learn of their tenant.
+    pub(crate) urls: Arc<str>,
+    pub(crate) seeds: Arc<[Arc<Endpoint>]>,
     pub(crate) authorization: Option<HeaderValue>,
-    pub(crate) client_name: HeaderValue,
+    pub(crate) client_name: Option<HeaderValue>,
     pub(crate) timeout: Duration,
+    pub(crate) uses_seeds_only: bool,
 }
 
 impl Config {
     /// `urls` is the tenant's URL, such as `http://127.0.0.1:8080/t/acme/`, or its URLs on several
     /// servers, separated by commas.
     pub fn new(urls: &str) -> Result<Self> {
-        let endpoints = urls.split(',').map(|url| Endpoint::parse(url.trim()));
-        let endpoints: Arc<[Endpoint]> = endpoints.collect::<Result<_>>()?;
+        let endpoints = urls
+            .split(',')
+            .map(|url| Endpoint::parse(url.trim()).map(Arc::new));
+        let endpoints: Arc<[Arc<Endpoint>]> = endpoints.collect::<Result<_>>()?;
         if (endpoints.iter()).any(|endpoint| endpoint.get_tenant() != endpoints[0].get_tenant()) {
             return Err(Error::misuse(format!(
                 "each of the URLs {urls:?} must end in the same /t/TENANT/"
             )));
         }
         Ok(Self {
-            endpoints,
+            urls: urls.into(),
+            seeds: endpoints,
             authorization: None,
-            client_name: HeaderValue::from_static(DEFAULT_CLIENT_NAME),
+            client_name: Some(HeaderValue::from_static(DEFAULT_CLIENT_NAME)),
             timeout: DEFAULT_TIMEOUT,
+            uses_seeds_only: false,
         })
     }
 
@@ -136,13 +190,24 @@ impl Config {
         self
     }
 
+    /// Connects only to the given URLs, as when every request must pass a gateway. By default the
+    /// client also calls the tenant's servers directly, which saves a hop and hides their failures.
+    pub fn with_seeds_only(mut self) -> Self {
+        self.uses_seeds_only = true;
+        self
+    }
+
+    pub fn has_loopback_url(&self) -> bool {
+        self.seeds.iter().any(|seed| seed.origin.is_loopback())
+    }
+
     /// Names a driver that is built on this crate, as `NAME/VERSION`.
     ///
     /// # Panics
     ///
     /// If `name` is not a valid header value.
     pub fn with_client_name(mut self, name: &'static str) -> Self {
-        self.client_name = HeaderValue::from_static(name);
+        self.client_name = Some(HeaderValue::from_static(name));
         self
     }
 }
@@ -154,7 +219,7 @@ mod tests {
     #[test]
     fn url_spellings_give_the_same_path() {
         let config = Config::new("http://a:1/t/acme, HTTPS://b/t/acme/,http://[::1]:2/t/acme//\n");
-        let endpoints = config.unwrap().endpoints;
+        let endpoints = config.unwrap().seeds;
         let origins: Vec<_> = (endpoints.iter().map(|end| end.origin.to_string())).collect();
         assert_eq!(origins, ["a:1", "b:443", "[::1]:2"]);
         for endpoint in endpoints.iter() {
@@ -177,6 +242,38 @@ mod tests {
         ] {
             let error = Config::new(urls).unwrap_err();
             assert!(!error.message().contains("secret"), "{error}");
+        }
+    }
+
+    #[test]
+    fn member_is_used_only_if_it_protects_a_token_as_well_as_each_seed() {
+        for (seeds, member, expected_tls_name) in [
+            ("https://db.example", "http://10.0.0.1:1", None),
+            ("http://a,https://b", "http://10.0.0.1:1", None),
+            ("http://127.0.0.1:9", "http://10.0.0.1:1", None),
+            ("http://db.example", "http://127.0.0.1:1", None),
+            ("https://db.example", "https://localhost:1", None),
+            ("http://db.example", "http://10.0.0.1:1", Some(None)),
+            ("http://localhost:9", "http://[::1]:1", Some(None)),
+            (
+                "https://db.example",
+                "https://10.0.0.1:1",
+                Some(Some("db.example")),
+            ),
+            (
+                "https://db.example",
+                "https://a.example",
+                Some(Some("a.example")),
+            ),
+            (
+                "https://10.0.0.2",
+                "https://10.0.0.1:1",
+                Some(Some("10.0.0.1")),
+            ),
+        ] {
+            let endpoint = Endpoint::parse_member(member, &Config::new(seeds).unwrap().seeds);
+            let tls_name = (endpoint.as_ref()).map(|endpoint| endpoint.origin.tls_name.as_deref());
+            assert_eq!(tls_name, expected_tls_name, "{member} from {seeds}");
         }
     }
 

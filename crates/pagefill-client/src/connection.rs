@@ -39,10 +39,14 @@ impl Client {
         })
     }
 
+    pub(crate) fn create_router(&self, config: &Config) -> Router {
+        Router::new(self.servers.clone(), config.clone())
+    }
+
     /// Sends nothing, so a connection for each task or web request is cheap.
     pub fn connect(&self, config: &Config) -> Connection {
         Connection {
-            stream: Stream::new(Router::new(self.servers.clone(), config.clone())),
+            stream: Stream::new(self.create_router(config)),
             last_insert_rowid: None,
         }
     }
@@ -50,7 +54,8 @@ impl Client {
 
 /// Behaves as one SQLite connection.
 ///
-/// If a request of a transaction gets no results, or its future is dropped, every later statement
+/// A transaction that loses its server continues on another if its statements have the same results
+/// there. If one of its requests fails all the same, or its future is dropped, every later statement
 /// fails until [`Self::rollback`]. Dropping the connection rolls back.
 pub struct Connection {
     stream: Stream,
@@ -137,7 +142,8 @@ impl Connection {
     /// Compiles `sql` without running it.
     pub async fn describe(&mut self, sql: &str) -> Result<Description> {
         self.send_queued_begin().await?;
-        let effects = Effects::predict(self.stream.get_facts(), []);
+        let mut effects = Effects::predict(self.stream.get_facts(), []);
+        effects.needs_transaction = true;
         let result = (self.run_request(StreamRequest::Describe(sql.into()), &effects)).await?;
         Ok(Description {
             columns: result.cols,
@@ -202,18 +208,18 @@ impl Connection {
         self.stream.is_usable()
     }
 
-    /// Returns the URL that the next request tries first. Each connection starts with a random
-    /// one, and avoids servers that have recently failed.
-    pub fn get_preferred_url(&self) -> &str {
-        &self.stream.get_router().order_endpoints()[0].url
+    /// Returns the URL that the next request tries first: that of the tenant's owner, once a
+    /// response has named it. Servers that have recently failed come last.
+    pub fn get_preferred_url(&self) -> String {
+        self.stream.get_router().get_preferred_url()
     }
 
     /// Returns a connection of `client` with the same settings, for the child of a `fork`. The
     /// child must neither use nor drop the parent's client and connections.
     pub fn duplicate(&self, client: &Client) -> Self {
-        let config = self.stream.get_router().config.clone();
+        let router = client.create_router(&self.stream.get_router().config);
         Self {
-            stream: (self.stream).duplicate(Router::new(client.servers.clone(), config)),
+            stream: (self.stream).duplicate(router),
             last_insert_rowid: self.last_insert_rowid,
         }
     }

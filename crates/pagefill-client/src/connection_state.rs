@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use pagefill_hrana::{Batch, BatchCond, Stmt, Value};
+use pagefill_hrana::{Batch, BatchCond, SqlText, Stmt, StreamRequest, Value};
 
 use crate::codec::RequestResult;
 use crate::effects::Effects;
@@ -13,23 +13,26 @@ use crate::request::{chain_statements, create_step};
 use crate::{Error, Result};
 
 /// SQLite resets it at the end of each transaction.
-const TRANSIENT_SETTING: &str = "defer_foreign_keys";
+pub(crate) const TRANSIENT_SETTING: &str = "defer_foreign_keys";
+
+pub(crate) type StoredSql = BTreeMap<i32, SqlText>;
 
 #[derive(Clone, Default)]
 pub(crate) struct ConnectionState {
     /// The value of each pragma that a statement has set; `None` until it has been read.
     settings: BTreeMap<String, Option<i64>>,
     may_have_temporary_objects: bool,
+    pub stored_sql: StoredSql,
 }
 
 impl ConnectionState {
     pub fn is_empty(&self) -> bool {
-        self.settings.is_empty() && !self.may_have_temporary_objects
+        self.settings.is_empty() && !self.may_have_temporary_objects && self.stored_sql.is_empty()
     }
 
     /// Returns the state after a request with `effects`, before its probe has been applied.
-    pub fn predict(&self, effects: &Effects) -> Self {
-        let mut state = self.clone();
+    pub fn predict(self, effects: &Effects) -> Self {
+        let mut state = self;
         let names = (effects.setting_names.iter()).filter(|name| *name != TRANSIENT_SETTING);
         (state.settings).extend(names.map(|name| (name.clone(), None)));
         state.may_have_temporary_objects |= effects.creates_temporary_object;
@@ -67,8 +70,8 @@ impl ConnectionState {
         }
     }
 
-    /// Returns the statements that give a new stream this state.
-    pub fn create_restoration(&self) -> Result<Batch> {
+    /// Returns the requests that give a new stream this state.
+    pub fn create_restoration(&self) -> Result<Vec<StreamRequest>> {
         let report_loss = |subject: &str| {
             let message = format!(
                 "the server has lost {subject}, through idleness, a failover or a failed request; \
@@ -87,6 +90,9 @@ impl ConnectionState {
             };
             Ok(Stmt::new(&sql, Vec::new()))
         });
-        Ok(chain_statements(statements.collect::<Result<Vec<_>>>()?))
+        let batch = chain_statements(statements.collect::<Result<Vec<_>>>()?);
+        let stores = (self.stored_sql.clone().into_iter())
+            .map(|(sql_id, sql)| StreamRequest::StoreSql { sql_id, sql });
+        Ok(stores.chain([StreamRequest::Batch { batch }]).collect())
     }
 }

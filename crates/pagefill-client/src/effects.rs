@@ -6,6 +6,10 @@ use pagefill_hrana::lexer::{
     split_statements, split_tokens,
 };
 use pagefill_hrana::pragma::PragmaKind;
+use pagefill_hrana::{Batch, SqlSource, StreamRequest};
+
+use crate::connection_state::StoredSql;
+use crate::request::Payload;
 
 /// What is known about an open transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +40,10 @@ pub(crate) struct Effects {
     pub uses_earlier_auto_vacuum: bool,
     /// The lowercase names of the pragmas that the statements set on the connection.
     pub setting_names: Vec<String>,
+    /// Whether a statement is other than ROLLBACK, so that a lost transaction is worth a replay.
+    pub needs_transaction: bool,
+    pub closes_stream: bool,
+    may_be_autocommit: bool,
 }
 
 impl Effects {
@@ -45,42 +53,103 @@ impl Effects {
         transaction: Option<TransactionFacts>,
         texts: impl IntoIterator<Item = &'a str>,
     ) -> Self {
-        let mut effects = Self {
-            may_leave_transaction: transaction.is_some(),
-            facts: transaction.unwrap_or_default(),
-            ..Self::default()
-        };
-        let mut may_be_autocommit = transaction.is_none();
+        let mut effects = Self::new(transaction);
         for statement in texts.into_iter().flat_map(split_statements) {
-            let kind = classify_statement(statement);
-            effects.has_transaction_control |= kind.is_transaction_control();
-            effects.calls_counter |= calls_counter(statement);
-            effects.track_auto_vacuum(kind);
-            match kind {
-                _ if kind.is_begin() || kind == StatementKind::Savepoint => {
-                    effects.facts.may_lack_begin |= may_be_autocommit && !kind.is_begin();
-                    (may_be_autocommit, effects.may_leave_transaction) = (false, true);
+            effects.add_statement(statement, true);
+        }
+        effects
+    }
+
+    /// Like [`Self::predict`] for any requests, in which a statement can be skipped or follow a
+    /// failure. Applies their changes to `stored_sql`.
+    pub fn predict_payload(
+        transaction: Option<TransactionFacts>,
+        payload: &Payload,
+        stored_sql: &mut StoredSql,
+    ) -> Self {
+        let mut effects = Self::new(transaction);
+        let requests = match payload {
+            Payload::Pipeline(requests) => requests,
+            Payload::Cursor(batch) => {
+                effects.add_batch(batch, stored_sql);
+                return effects;
+            }
+        };
+        for request in requests {
+            match request {
+                StreamRequest::Execute { stmt } => {
+                    effects.add_source(&stmt.source, stored_sql, true)
                 }
-                StatementKind::Release if !effects.facts.may_lack_begin => {}
-                StatementKind::End | StatementKind::Release => {
-                    effects.may_commit |=
-                        effects.facts.may_have_written && !is_full_rollback(statement);
-                    effects.may_leave_transaction &= kind == StatementKind::Release;
-                    (may_be_autocommit, effects.may_end_transaction) = (true, true);
+                StreamRequest::Sequence(source) => effects.add_source(source, stored_sql, true),
+                StreamRequest::Batch { batch } => effects.add_batch(batch, stored_sql),
+                StreamRequest::StoreSql { sql_id, sql } => {
+                    effects.needs_transaction = true;
+                    stored_sql.entry(*sql_id).or_insert_with(|| sql.clone());
                 }
-                StatementKind::Pragma {
-                    name,
-                    kind: PragmaKind::Setting,
-                } => effects.setting_names.push(name.to_ascii_lowercase()),
-                _ if kind.is_write() || kind == StatementKind::Other => {
-                    (effects.may_write, effects.facts.may_have_written) = (true, true);
-                    effects.may_commit |= may_be_autocommit;
-                    effects.creates_temporary_object |= creates_temporary_object(statement);
-                }
+                StreamRequest::CloseSql { sql_id } => _ = stored_sql.remove(sql_id),
+                StreamRequest::Describe(_) => effects.needs_transaction = true,
+                StreamRequest::Close => effects.closes_stream = true,
                 _ => {}
             }
         }
         effects
+    }
+
+    fn new(transaction: Option<TransactionFacts>) -> Self {
+        Self {
+            may_leave_transaction: transaction.is_some(),
+            may_be_autocommit: transaction.is_none(),
+            facts: transaction.unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
+    fn add_batch(&mut self, batch: &Batch, stored_sql: &StoredSql) {
+        for step in &batch.steps {
+            self.add_source(&step.stmt.source, stored_sql, step.condition.is_none());
+        }
+    }
+
+    fn add_source(&mut self, source: &SqlSource, stored_sql: &StoredSql, is_unconditional: bool) {
+        let sql = (source.sql.as_ref()).or_else(|| stored_sql.get(&source.sql_id?));
+        let statements = sql.into_iter().flat_map(|sql| split_statements(sql));
+        for (index, statement) in statements.enumerate() {
+            self.add_statement(statement, is_unconditional && index == 0);
+        }
+    }
+
+    /// `precedes_rest` means that no later write runs unless this statement has succeeded. The server
+    /// ensures that for a BEGIN or SAVEPOINT that it has attempted.
+    fn add_statement(&mut self, statement: &str, precedes_rest: bool) {
+        let kind = classify_statement(statement);
+        let is_rollback = kind == StatementKind::End && is_full_rollback(statement);
+        self.needs_transaction |= !is_rollback;
+        self.has_transaction_control |= kind.is_transaction_control();
+        self.calls_counter |= calls_counter(statement);
+        self.track_auto_vacuum(kind);
+        match kind {
+            _ if kind.is_begin() || kind == StatementKind::Savepoint => {
+                self.facts.may_lack_begin |= self.may_be_autocommit && !kind.is_begin();
+                self.may_be_autocommit &= !precedes_rest;
+                self.may_leave_transaction = true;
+            }
+            StatementKind::Release if !self.facts.may_lack_begin => {}
+            StatementKind::End | StatementKind::Release => {
+                self.may_commit |= self.facts.may_have_written && !is_rollback;
+                self.may_leave_transaction &= kind == StatementKind::Release;
+                (self.may_be_autocommit, self.may_end_transaction) = (true, true);
+            }
+            StatementKind::Pragma {
+                name,
+                kind: PragmaKind::Setting,
+            } => self.setting_names.push(name.to_ascii_lowercase()),
+            _ if kind.is_write() || kind == StatementKind::Other => {
+                (self.may_write, self.facts.may_have_written) = (true, true);
+                self.may_commit |= self.may_be_autocommit;
+                self.creates_temporary_object |= creates_temporary_object(statement);
+            }
+            _ => {}
+        }
     }
 
     fn track_auto_vacuum(&mut self, kind: StatementKind) {

@@ -61,9 +61,8 @@ impl Error {
                 ErrorKind::Misuse
             }
             "TENANT_NOT_FOUND" => ErrorKind::TenantNotFound,
-            "UNAVAILABLE" | "OVERLOADED" | "CURSOR_FAILED" | "SQLITE_IOERR" => {
-                ErrorKind::Unavailable
-            }
+            "UNAVAILABLE" | "KEYS_UNAVAILABLE" | "OVERLOADED" | "CURSOR_FAILED"
+            | "SQLITE_IOERR" => ErrorKind::Unavailable,
             "TIMEOUT" => ErrorKind::Timeout,
             "TRANSACTION_ABORTED" | "TRANSACTION_TIMEOUT" | "STREAM_EXPIRED" => {
                 ErrorKind::TransactionAborted

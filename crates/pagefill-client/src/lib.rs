@@ -29,13 +29,16 @@ mod connection;
 mod connection_state;
 mod effects;
 mod error;
+pub mod relay;
 mod request;
 mod result;
 mod routing;
+mod session;
 mod statement;
 mod stream;
 mod tls;
 mod transaction;
+mod transcript;
 mod transport;
 mod value;
 

@@ -1,4 +1,4 @@
-//! Encodes requests. Each one also asks whether it has left a transaction open.
+//! Encodes requests. Each of the driver's own also asks whether it has left a transaction open.
 
 use bytes::Bytes;
 use pagefill_hrana::{Batch, BatchCond, BatchStep, Stmt, StreamRequest};
@@ -10,35 +10,85 @@ use crate::{Error, Result};
 /// before its response can be read, which would make the outcome unknown.
 const MAX_PAYLOAD_BYTES: usize = (32 << 20) - 256;
 
-/// A pipeline or a cursor without its baton, which can change between attempts.
+/// Returns whether a baton was issued inside a transaction.
+pub type BatonInspector = fn(&str) -> bool;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    Pipeline,
+    Cursor,
+    Dump,
+    Heartbeat,
+}
+
+pub(crate) enum Payload {
+    Pipeline(Vec<StreamRequest>),
+    Cursor(Batch),
+}
+
+/// A request without its baton, which can change between attempts. Cloning it is cheap.
+#[derive(Clone)]
 pub(crate) struct Request {
-    pub is_cursor: bool,
+    pub kind: RequestKind,
     /// The number of a pipeline's requests, or of a cursor's steps.
     pub item_count: usize,
-    payload: Vec<u8>,
+    /// Present if the request is relayed as it is, and its results stay encoded.
+    pub baton_inspector: Option<BatonInspector>,
+    /// Whether the last result that the driver has asked for reads the stream's settings.
+    pub has_probe: bool,
+    payload: Bytes,
 }
 
 impl Request {
-    pub fn pipeline(mut requests: Vec<StreamRequest>) -> Result<Self> {
-        requests.push(StreamRequest::GetAutocommit);
-        Self::encode(false, requests.len(), &requests)
+    pub fn new(payload: Payload, baton_inspector: Option<BatonInspector>) -> Result<Self> {
+        let reads_autocommit = baton_inspector.is_none();
+        let request = match payload {
+            Payload::Pipeline(mut requests) => {
+                requests.extend(reads_autocommit.then_some(StreamRequest::GetAutocommit));
+                Self::encode(RequestKind::Pipeline, requests.len(), &requests)
+            }
+            Payload::Cursor(mut batch) => {
+                let create_probe = || create_step(Some(BatchCond::IsAutocommit), "VALUES (1)");
+                batch.steps.extend(reads_autocommit.then(create_probe));
+                Self::encode(RequestKind::Cursor, batch.steps.len(), &batch)
+            }
+        };
+        Ok(Self {
+            baton_inspector,
+            ..request?
+        })
     }
 
-    pub fn cursor(mut batch: Batch) -> Result<Self> {
-        (batch.steps).push(create_step(Some(BatchCond::IsAutocommit), "VALUES (1)"));
-        Self::encode(true, batch.steps.len(), &batch)
+    pub fn pipeline(requests: Vec<StreamRequest>) -> Result<Self> {
+        Self::new(Payload::Pipeline(requests), None)
     }
 
     /// Returns the request that closes a stream, and so rolls back its transaction.
     pub fn close() -> Self {
-        Self::encode(false, 1, &[StreamRequest::Close]).expect("the request is small")
+        Self::encode(RequestKind::Pipeline, 1, &[StreamRequest::Close])
+            .expect("the request is small")
+    }
+
+    pub fn dump() -> Self {
+        Self::encode(RequestKind::Dump, 0, &()).expect("the request is small")
+    }
+
+    pub fn heartbeat() -> Self {
+        Self {
+            kind: RequestKind::Heartbeat,
+            ..Self::dump()
+        }
     }
 
     pub fn is_close(&self) -> bool {
-        !self.is_cursor && self.item_count == 1
+        self.payload == br#"[{"type":"close"}]"#[..]
     }
 
-    fn encode(is_cursor: bool, item_count: usize, payload: &impl Serialize) -> Result<Self> {
+    pub fn get_byte_count(&self) -> usize {
+        self.payload.len()
+    }
+
+    fn encode(kind: RequestKind, item_count: usize, payload: &impl Serialize) -> Result<Self> {
         let payload = serde_json::to_vec(payload).expect("a request is valid JSON");
         if payload.len() > MAX_PAYLOAD_BYTES {
             let message = format!(
@@ -48,21 +98,24 @@ impl Request {
             return Err(Error::new("REQUEST_TOO_LARGE", message));
         }
         Ok(Self {
-            is_cursor,
+            kind,
             item_count,
-            payload,
+            baton_inspector: None,
+            has_probe: false,
+            payload: payload.into(),
         })
     }
 
+    /// The baton is last, so that no server takes a relayed request for one of a refused driver.
     pub fn encode_body(&self, baton: Option<&str>) -> Bytes {
         let baton = serde_json::to_vec(&baton).expect("a baton is valid JSON");
-        let key: &[u8] = match self.is_cursor {
-            true => br#","batch":"#,
-            false => br#","requests":"#,
+        let start: &[u8] = match self.kind {
+            RequestKind::Pipeline => br#"{"requests":"#,
+            RequestKind::Cursor => br#"{"batch":"#,
+            RequestKind::Dump => return Bytes::new(),
+            RequestKind::Heartbeat => return [br#"{"baton":"#, &baton[..], b"}"].concat().into(),
         };
-        [br#"{"baton":"#, &baton[..], key, &self.payload, b"}"]
-            .concat()
-            .into()
+        ([start, &self.payload, br#","baton":"#, &baton, b"}"].concat()).into()
     }
 }
 

@@ -1,9 +1,7 @@
-//! The state of one Hrana stream: its baton and its transaction.
+//! The transaction that the application expects on its session.
 //!
 //! Invariants:
 //!
-//! - A baton denotes the stream as of the response that returned it. One that has a transaction is
-//!   valid for a single request, so a request that carries it can be repeated and runs at most once.
 //! - Before the first `await` of a request, the state is set to what a lost response would leave.
 //!   Dropping the future is therefore the same as losing the response.
 //! - After a request of a transaction has failed, the transaction's baton is used only to close the
@@ -11,22 +9,19 @@
 
 use std::time::Duration;
 
-use pagefill_hrana::{Batch, Error as WireError, StreamRequest};
+use pagefill_hrana::{Error as WireError, StreamRequest};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use crate::codec::{Failure, Reply, RequestResult};
-use crate::connection_state::ConnectionState;
+use crate::codec::{Failure, RequestResult};
 use crate::effects::{Effects, TransactionFacts};
-use crate::request::Request;
-use crate::routing::Router;
+use crate::request::{Payload, Request};
+use crate::routing::{Router, Safety};
+use crate::session::{Session, close_stream};
 use crate::{Error, ErrorKind, Result, TransactionMode};
 
 /// By default, the server itself rolls back a transaction that has been idle this long.
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often one request may find its stream expired, and continue on a new one.
-const MAX_RESTART_COUNT: usize = 3;
 
 /// The transaction that the application expects.
 #[derive(Clone)]
@@ -34,19 +29,16 @@ enum Transaction {
     None,
     /// Its BEGIN goes with the next statement.
     Queued(TransactionMode),
-    Open {
-        baton: String,
-        facts: TransactionFacts,
-    },
-    /// It cannot commit. `baton` is present if the server has kept the stream for a ROLLBACK.
+    Open,
+    /// It cannot commit. `is_stream_intact` means that the server has kept the stream for a ROLLBACK.
     Aborted {
-        baton: Option<String>,
+        is_stream_intact: bool,
         error: Error,
     },
 }
 
 impl Transaction {
-    fn abort(baton: Option<String>, cause: &Error) -> Self {
+    fn abort(is_stream_intact: bool, cause: &Error) -> Self {
         let error = match cause.kind() {
             ErrorKind::OutcomeUnknown => Error::new(
                 "OUTCOME_UNKNOWN",
@@ -60,69 +52,48 @@ impl Transaction {
                 format!("the transaction cannot commit; roll back to continue. The cause: {cause}"),
             ),
         };
-        Self::Aborted { baton, error }
+        Self::Aborted {
+            is_stream_intact,
+            error,
+        }
     }
 }
 
-pub(crate) enum Payload {
-    Pipeline(Vec<StreamRequest>),
-    Cursor(Batch),
-}
-
 pub(crate) struct Stream {
-    router: Router,
-    /// The last baton that had no transaction. Without other state, it only holds the counters and
-    /// is valid for ever.
-    baton: Option<String>,
+    session: Session,
     transaction: Transaction,
-    state: ConnectionState,
-    /// Whether the stream of `baton` may lack `state`.
-    needs_restoration: bool,
     /// The baton of a transaction that may still hold the write lock.
     abandoned_baton: Option<String>,
     /// Returns the baton after the ROLLBACK of a dropped transaction.
     background_rollback: Option<JoinHandle<Option<String>>>,
-    may_have_written: bool,
-    /// Whether a stream that had written has expired on a server that cannot pass its counters on.
-    has_lost_counters: bool,
-    /// A `PRAGMA auto_vacuum` that may wait for a `VACUUM`. It cannot be read back, and so not restored.
-    has_pending_auto_vacuum: bool,
-    has_lost_auto_vacuum: bool,
 }
 
 impl Stream {
     pub fn new(router: Router) -> Self {
         Self {
-            router,
-            baton: None,
+            session: Session::new(router, None),
             transaction: Transaction::None,
-            state: ConnectionState::default(),
-            needs_restoration: false,
             abandoned_baton: None,
             background_rollback: None,
-            may_have_written: false,
-            has_lost_counters: false,
-            has_pending_auto_vacuum: false,
-            has_lost_auto_vacuum: false,
         }
     }
 
     /// Returns a stream with the same settings that shares no state on the server with this one.
     pub fn duplicate(&self, router: Router) -> Self {
         let cause = Error::new("MISUSE", "the transaction belongs to another process");
-        let mut stream = Self::new(router);
-        stream.transaction = match self.transaction {
-            Transaction::None | Transaction::Queued(_) => self.transaction.clone(),
-            _ => Transaction::abort(None, &cause),
-        };
-        stream.has_lost_counters = self.may_have_written || self.has_lost_counters;
-        stream.has_lost_auto_vacuum = self.has_pending_auto_vacuum;
-        (stream.state, stream.needs_restoration) = (self.state.clone(), true);
-        stream
+        Self {
+            session: self.session.duplicate(router),
+            transaction: match self.transaction {
+                Transaction::None | Transaction::Queued(_) => self.transaction.clone(),
+                _ => Transaction::abort(false, &cause),
+            },
+            abandoned_baton: None,
+            background_rollback: None,
+        }
     }
 
     pub fn get_router(&self) -> &Router {
-        &self.router
+        &self.session.router
     }
 
     pub fn is_in_transaction(&self) -> bool {
@@ -137,9 +108,7 @@ impl Stream {
     }
 
     pub fn is_usable(&self) -> bool {
-        !self.needs_restoration
-            || self.background_rollback.is_some()
-            || self.state.create_restoration().is_ok()
+        self.background_rollback.is_some() || self.session.is_usable()
     }
 
     pub fn get_queued_begin(&self) -> Option<TransactionMode> {
@@ -158,7 +127,7 @@ impl Stream {
     /// Returns the facts of the transaction that is open on the server.
     pub fn get_facts(&self) -> Option<TransactionFacts> {
         match self.transaction {
-            Transaction::Open { facts, .. } => Some(facts),
+            Transaction::Open => self.session.get_facts(),
             _ => None,
         }
     }
@@ -173,71 +142,32 @@ impl Stream {
         if let Some(error) = self.get_abort_error() {
             return Err(error.clone());
         }
-        self.check_lost_state(effects)?;
-        let mut next_state = self.state.predict(effects);
-        let (request, has_probe) = match payload {
-            Payload::Pipeline(mut requests) => {
-                let probe = next_state.create_probe();
-                let has_probe = probe.is_some();
-                requests.extend(probe.map(|batch| StreamRequest::Batch { batch }));
-                (Request::pipeline(requests)?, has_probe)
-            }
-            Payload::Cursor(batch) => (Request::cursor(batch)?, false),
-        };
+        let state = self.session.get_state().clone();
+        let request = self
+            .session
+            .prepare_request(payload, effects, state, None)?;
         // The statements after a script that leaves a transaction open must not autocommit either.
         let aborts_on_failure =
             self.is_in_transaction() || (effects.may_leave_transaction && effects.may_write);
-        let report_failure = |error: Error, may_have_run: bool| match may_have_run {
-            true if effects.may_commit => Error::new(
-                "OUTCOME_UNKNOWN",
-                format!("the commit may have been applied: {}", error.message()),
-            ),
-            _ => error,
-        };
-        let transaction_baton = self.take_transaction_baton();
+        let is_open = matches!(self.transaction, Transaction::Open);
         if aborts_on_failure {
-            let cause = Error::new("CANCELLED", "a request was cancelled");
-            self.transaction = Transaction::abort(None, &report_failure(cause, true));
+            let cause = Failure::possibly_run(Error::new("CANCELLED", "a request was cancelled"));
+            self.transaction = Transaction::abort(false, &cause.into_error(effects));
         }
-        if transaction_baton.is_none() {
+        if !is_open {
             self.release_abandoned_transaction().await;
         }
-        let deadline = Instant::now() + self.router.config.timeout;
-        let result = match &transaction_baton {
-            Some(baton) => {
-                (self.router)
-                    .send_request(&request, Some(baton), true, deadline)
-                    .await
-            }
-            None => {
-                self.send_outside_transaction(&request, effects, deadline)
-                    .await
-            }
-        };
-        let mut reply = result.map_err(|failure| {
-            let error = report_failure(failure.error, failure.may_have_run);
+        let result = self.session.send_request(request, effects).await;
+        let reply = result.map_err(|failure| {
+            let error = failure.into_error(effects);
             if aborts_on_failure {
-                self.transaction = Transaction::abort(None, &error);
+                self.transaction = Transaction::abort(false, &error);
             }
             error
         })?;
-        if has_probe && let Some(Ok(result)) = reply.results.pop() {
-            next_state.apply_probe(&result);
-        }
-        self.may_have_written |= effects.may_write;
-        if let Some(is_pending) = effects.leaves_auto_vacuum_pending {
-            (self.has_pending_auto_vacuum, self.has_lost_auto_vacuum) = (is_pending, false);
-        }
-        (self.state, self.needs_restoration, self.abandoned_baton) = (next_state, false, None);
-        self.transaction = match reply.baton {
-            Some(baton) if !reply.is_autocommit => Transaction::Open {
-                baton,
-                facts: effects.facts,
-            },
-            baton => {
-                self.baton = baton;
-                Transaction::None
-            }
+        self.transaction = match self.session.get_facts() {
+            Some(_) => Transaction::Open,
+            None => Transaction::None,
         };
         Ok(reply.results)
     }
@@ -245,94 +175,24 @@ impl Stream {
     /// Records that a statement has failed with `error`, which has rolled back the transaction
     /// that the application expects.
     pub fn record_abort(&mut self, error: &Error) {
-        let baton = match std::mem::replace(&mut self.transaction, Transaction::None) {
-            Transaction::Open { baton, .. } => Some(baton),
-            _ => None,
-        };
-        self.transaction = Transaction::abort(baton, error);
+        self.transaction = Transaction::abort(matches!(self.transaction, Transaction::Open), error);
     }
 
-    /// Ends the transaction on the client, and returns its baton. The stream counts as lost until
-    /// a response arrives.
+    /// Ends the transaction on the client. Returns its baton if a ROLLBACK can keep its stream.
     fn take_transaction_baton(&mut self) -> Option<String> {
-        let baton = match std::mem::replace(&mut self.transaction, Transaction::None) {
-            Transaction::Open { baton, .. } => baton,
-            Transaction::Aborted { baton, .. } => baton?,
-            Transaction::None | Transaction::Queued(_) => return None,
-        };
-        (self.abandoned_baton, self.needs_restoration) = (Some(baton.clone()), true);
-        Some(baton)
-    }
-
-    /// Sends `request` on `self.baton`, or on a new stream with the same state if that has expired.
-    async fn send_outside_transaction(
-        &mut self,
-        request: &Request,
-        effects: &Effects,
-        deadline: Instant,
-    ) -> Result<Reply, Failure> {
-        let mut restart_count = 0;
-        loop {
-            let attempt = async {
-                self.restore_state(deadline).await?;
-                self.check_lost_state(effects).map_err(Failure::not_run)?;
-                let (baton, is_repeatable) = (self.baton.as_deref(), !effects.may_commit);
-                (self
-                    .router
-                    .send_request(request, baton, is_repeatable, deadline))
-                .await
-            };
-            let mut failure = match attempt.await {
-                Err(failure) if failure.error.code() == "STREAM_EXPIRED" => failure,
-                result => return result,
-            };
-            self.baton = failure.restart_baton.take();
-            self.has_lost_counters |= self.baton.is_none() && self.may_have_written;
-            self.has_lost_auto_vacuum |= self.has_pending_auto_vacuum;
-            (self.needs_restoration, restart_count) = (true, restart_count + 1);
-            if restart_count > MAX_RESTART_COUNT {
-                return Err(failure);
-            }
-        }
-    }
-
-    fn check_lost_state(&self, effects: &Effects) -> Result<()> {
-        if self.has_lost_counters && effects.calls_counter {
-            let message = "the server has lost the connection's last_insert_rowid(), changes() and \
-                           total_changes(); open a new connection";
-            return Err(Error::new("STATE_LOST", message));
-        }
-        if self.has_lost_auto_vacuum && effects.uses_earlier_auto_vacuum {
-            let message = "the server has lost the connection's PRAGMA auto_vacuum; set it again";
-            return Err(Error::new("STATE_LOST", message));
-        }
-        Ok(())
-    }
-
-    async fn restore_state(&mut self, deadline: Instant) -> Result<(), Failure> {
-        if self.needs_restoration && !self.state.is_empty() {
-            let batch = self.state.create_restoration().map_err(Failure::not_run)?;
-            let request = Request::pipeline(vec![StreamRequest::Batch { batch }]);
-            let (request, baton) = (request.map_err(Failure::not_run)?, self.baton.as_deref());
-            let result = self
-                .router
-                .send_request(&request, baton, true, deadline)
-                .await;
-            // The application's own request has not been sent.
-            let reply = result.map_err(|failure| Failure {
-                may_have_run: false,
-                ..failure
-            })?;
-            self.baton = reply.baton;
-            for result in reply.results {
-                let errors = result.map_or_else(|error| vec![Some(error)], |ok| ok.step_errors);
-                if let Some(error) = errors.into_iter().flatten().next() {
-                    return Err(Failure::not_run(error.into()));
+        let transaction = std::mem::replace(&mut self.transaction, Transaction::None);
+        let baton = self
+            .abandoned_baton
+            .insert(self.session.abandon_transaction()?);
+        let is_intact = matches!(
+            transaction,
+            Transaction::Open
+                | Transaction::Aborted {
+                    is_stream_intact: true,
+                    ..
                 }
-            }
-        }
-        self.needs_restoration = false;
-        Ok(())
+        );
+        is_intact.then(|| baton.clone())
     }
 
     /// Releases the write lock of an earlier transaction, for which the next write would wait.
@@ -343,17 +203,17 @@ impl Stream {
             self.finish_rollback(result.ok().and_then(|baton| baton.ok()?));
         }
         if let Some(baton) = self.abandoned_baton.take() {
-            close_stream(&self.router, &baton).await;
+            close_stream(self.get_router(), &baton).await;
         }
     }
 
     /// Ends the transaction. If no server can be told, the transaction never commits either.
     pub async fn roll_back(&mut self) {
         if let Some(baton) = self.take_transaction_baton() {
-            self.finish_rollback(send_rollback(&self.router, &baton).await);
+            self.finish_rollback(send_rollback(self.get_router(), &baton).await);
         } else if self.background_rollback.is_none()
             && let Some(baton) = &self.abandoned_baton
-            && close_stream(&self.router, baton).await
+            && close_stream(self.get_router(), baton).await
         {
             self.abandoned_baton = None;
         }
@@ -362,8 +222,10 @@ impl Stream {
     /// Like [`Self::roll_back`], for a destructor.
     pub fn roll_back_in_background(&mut self) {
         let transaction_baton = self.take_transaction_baton();
-        let (Ok(runtime), router) = (tokio::runtime::Handle::try_current(), self.router.clone())
-        else {
+        let (Ok(runtime), router) = (
+            tokio::runtime::Handle::try_current(),
+            self.get_router().clone(),
+        ) else {
             return;
         };
         if let Some(baton) = transaction_baton {
@@ -377,28 +239,25 @@ impl Stream {
     }
 
     fn finish_rollback(&mut self, baton: Option<String>) {
-        if baton.is_some() {
-            (self.baton, self.abandoned_baton, self.needs_restoration) = (baton, None, false);
+        if let Some(baton) = baton {
+            self.session.resume(baton);
+            self.abandoned_baton = None;
         }
     }
 
     /// Returns whether a server holds anything for this stream.
     pub fn needs_close(&self) -> bool {
-        let has_transaction = matches!(
-            self.transaction,
-            Transaction::Open { .. } | Transaction::Aborted { baton: Some(_), .. }
-        );
-        has_transaction
+        self.session.get_facts().is_some()
             || self.abandoned_baton.is_some()
-            || (self.baton.is_some() && !self.state.is_empty())
+            || self.session.get_stateful_baton().is_some()
     }
 
     /// Releases what a server holds for this stream. If that fails, the server expires it.
     pub async fn close(mut self) {
         self.take_transaction_baton();
         self.release_abandoned_transaction().await;
-        if let Some(baton) = self.baton.filter(|_| !self.state.is_empty()) {
-            close_stream(&self.router, &baton).await;
+        if let Some(baton) = self.session.get_stateful_baton() {
+            close_stream(self.get_router(), baton).await;
         }
     }
 }
@@ -408,15 +267,6 @@ async fn send_rollback(router: &Router, baton: &str) -> Option<String> {
     let stmt = pagefill_hrana::Stmt::new("ROLLBACK", Vec::new());
     let request = Request::pipeline(vec![StreamRequest::Execute { stmt }]).ok()?;
     let deadline = Instant::now() + router.config.timeout.min(ROLLBACK_TIMEOUT);
-    let reply = router.send_request(&request, Some(baton), true, deadline);
+    let reply = router.send_request(&request, Some(baton), Safety::default(), deadline);
     reply.await.ok().filter(|reply| reply.is_autocommit)?.baton
-}
-
-/// Returns whether the stream is known to be gone.
-async fn close_stream(router: &Router, baton: &str) -> bool {
-    let deadline = Instant::now() + router.config.timeout.min(CLOSE_TIMEOUT);
-    match (router.send_request(&Request::close(), Some(baton), true, deadline)).await {
-        Ok(_) => true,
-        Err(failure) => failure.error.code() == "STREAM_EXPIRED",
-    }
 }

@@ -3,11 +3,11 @@
 //! Connecting and sending are separate steps, so a caller knows whether a failed request can have
 //! left. A request runs entirely on its caller's task, and dropping it closes its socket.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::pin;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,8 @@ use crate::tls::Tls;
 
 /// Shorter than the 60 s after which common load balancers close a connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
-const MAX_IDLE_SOCKETS_PER_ORIGIN: usize = 256;
+/// For all servers together, so that a client of a large cluster holds no socket to most of them.
+const MAX_IDLE_SOCKET_COUNT: usize = 256;
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {
     fn get_tcp_stream(&self) -> &TcpStream;
@@ -51,6 +52,8 @@ impl Socket for TlsStream<TcpStream> {
 }
 
 struct IdleSocket {
+    /// A client has one allocation for each origin.
+    origin: Arc<Origin>,
     socket: Box<dyn Socket>,
     released_at: Instant,
 }
@@ -65,7 +68,7 @@ impl IdleSocket {
 pub(crate) struct Transport {
     tls: Tls,
     /// The most recently used socket is last.
-    idle_sockets: Mutex<HashMap<Origin, VecDeque<IdleSocket>>>,
+    idle_sockets: Mutex<VecDeque<IdleSocket>>,
 }
 
 impl Transport {
@@ -76,42 +79,52 @@ impl Transport {
         }
     }
 
-    pub fn take_idle_socket(&self, origin: &Origin) -> Option<Box<dyn Socket>> {
+    pub fn take_idle_socket(&self, origin: &Arc<Origin>) -> Option<Box<dyn Socket>> {
         loop {
-            let idle = (self.idle_sockets.lock().unwrap().get_mut(origin)?).pop_back()?;
+            let mut sockets = self.idle_sockets.lock().unwrap();
+            let index = (sockets.iter()).rposition(|idle| Arc::ptr_eq(&idle.origin, origin))?;
+            let idle = sockets.remove(index)?;
+            drop(sockets);
             if !idle.is_expired() && idle.socket.is_open() {
                 return Some(idle.socket);
             }
         }
     }
 
-    fn release_socket(&self, origin: &Origin, socket: Box<dyn Socket>) {
-        let mut idle_sockets = self.idle_sockets.lock().unwrap();
-        let sockets = idle_sockets.entry(origin.clone()).or_default();
-        if sockets.len() == MAX_IDLE_SOCKETS_PER_ORIGIN
+    fn release_socket(&self, origin: &Arc<Origin>, socket: Box<dyn Socket>) {
+        let mut sockets = self.idle_sockets.lock().unwrap();
+        while sockets.len() == MAX_IDLE_SOCKET_COUNT
             || sockets.front().is_some_and(IdleSocket::is_expired)
         {
             sockets.pop_front();
         }
         sockets.push_back(IdleSocket {
+            origin: origin.clone(),
             socket,
             released_at: Instant::now(),
         });
     }
 
-    pub async fn connect(&self, origin: &Origin) -> io::Result<Box<dyn Socket>> {
+    /// Calls `record_round_trip` with the duration of the TCP handshake.
+    pub async fn connect(
+        &self,
+        origin: &Origin,
+        record_round_trip: impl FnOnce(Duration),
+    ) -> io::Result<Box<dyn Socket>> {
+        let started_at = Instant::now();
         let stream = TcpStream::connect((origin.host.as_str(), origin.port)).await?;
+        record_round_trip(started_at.elapsed());
         stream.set_nodelay(true)?;
-        Ok(match origin.has_tls {
-            true => Box::new(self.tls.connect(&origin.host, stream).await?),
-            false => Box::new(stream),
+        Ok(match &origin.tls_name {
+            Some(name) => Box::new(self.tls.connect(name, stream).await?),
+            None => Box::new(stream),
         })
     }
 
     /// Returns the whole response. After an error, the server may have received the request.
     pub async fn send_request(
         &self,
-        origin: &Origin,
+        origin: &Arc<Origin>,
         mut socket: Box<dyn Socket>,
         request: Request<Full<Bytes>>,
     ) -> hyper::Result<Response<Bytes>> {

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pagefill_cluster::{Baton, Grant, Node, ParsedPipeline, RequestError};
+use pagefill_cluster::{Baton, ClientRoutes, Grant, Node, ParsedPipeline, RequestError};
 use pagefill_format::{KeyOrigin, TenantName};
 
 /// Executes SQL for any tenant, whichever server owns it.
@@ -19,6 +19,10 @@ pub trait Backend: Send + Sync {
 
     /// Returns what a client may state as the origin of an idempotency key that it creates now.
     fn get_key_origin(&self, _tenant: &TenantName) -> Option<KeyOrigin> {
+        None
+    }
+
+    fn create_client_routes(&self) -> Option<ClientRoutes> {
         None
     }
 
@@ -48,6 +52,10 @@ impl Backend for Node {
 
     fn get_key_origin(&self, tenant: &TenantName) -> Option<KeyOrigin> {
         Some(Node::get_key_origin(self, tenant))
+    }
+
+    fn create_client_routes(&self) -> Option<ClientRoutes> {
+        Some(Node::create_client_routes(self))
     }
 
     async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {

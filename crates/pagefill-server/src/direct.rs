@@ -52,6 +52,7 @@ impl DirectRoute {
         let (tenant, path) = path.split_at(path.find('/')?);
         let endpoint = ENDPOINTS.iter().find(|endpoint| endpoint.path == path)?;
         if request.method() != Method::POST
+            || state.backend.get_local().is_none()
             || request.headers().contains_key(header::ORIGIN)
             || find_origin_error(state, request.headers()).is_some()
         {

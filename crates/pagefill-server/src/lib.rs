@@ -4,6 +4,7 @@ mod admin;
 mod auth;
 mod backend;
 mod buffer_budget;
+mod client_routes;
 mod client_socket;
 mod direct;
 mod error;
@@ -11,6 +12,7 @@ mod http_drain;
 mod key;
 mod listener;
 mod middleware;
+mod proxy;
 mod request_body;
 mod sql;
 mod status_page;
@@ -24,6 +26,7 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use pagefill_cluster::ClientRoutes;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -36,11 +39,12 @@ pub use error::ApiError;
 pub use key::{KeyFile, RootKey, ServerKeys};
 pub use listener::Listener;
 pub use pagefill_cluster::{ErrorKind, RequestError};
+pub use proxy::Proxy;
 pub use timestamp::TimeArgument;
 
 use crate::buffer_budget::BufferBudget;
 use crate::http_drain::HttpDrain;
-use crate::sql::{BufferedBackend, RefusalLog};
+use crate::sql::{BufferedBackend, RefusalLog, Upstream};
 
 /// The state shared by all connections.
 #[derive(Clone)]
@@ -53,14 +57,36 @@ pub struct AppState {
     pub tasks: TaskTracker,
     http_drain: Arc<HttpDrain>,
     refusal_log: Arc<RefusalLog>,
+    routes: Option<ClientRoutes>,
+    /// Whether the cluster may take requests without a token, which no web page must be able to send.
+    checks_origin: bool,
 }
 
 impl AppState {
     pub fn new(backend: Arc<dyn Backend>, authenticator: Authenticator) -> Self {
+        Self {
+            routes: backend.create_client_routes(),
+            checks_origin: authenticator.is_disabled(),
+            ..Self::with_upstream(Upstream::Local(backend), authenticator)
+        }
+    }
+
+    /// The servers check each token. Only a cluster on loopback can run without them.
+    pub fn for_proxy(proxy: Proxy, is_cluster_local: bool) -> Self {
+        let upstream = Upstream::Proxy(proxy.into(), Arc::default());
+        Self {
+            checks_origin: is_cluster_local,
+            ..Self::with_upstream(upstream, Authenticator::disabled())
+        }
+    }
+
+    fn with_upstream(upstream: Upstream, authenticator: Authenticator) -> Self {
         let shutdown = CancellationToken::new();
         Self {
+            routes: None,
+            checks_origin: true,
             backend: BufferedBackend {
-                backend,
+                upstream,
                 buffers: BufferBudget::default(),
             },
             authenticator,
@@ -80,14 +106,24 @@ impl AppState {
 
 /// Returns the SQL endpoints, the status page and `admin_router`, behind the common middleware.
 pub fn build_router(state: AppState, admin_router: Router) -> Router {
+    let root = get(serve_root).with_state(sql::build_router().with_state(state.clone()));
+    let ping = get(client_routes::serve_ping).with_state(state.clone());
+    let routes = (status_page::build_asset_router().merge(admin_router)).route("/", root);
+    add_sql_endpoints(state, routes.route("/ping", ping))
+}
+
+/// Returns the SQL endpoints and the health check of a proxy.
+pub fn build_proxy_router(state: AppState) -> Router {
+    let root = get(serve_websocket).with_state(sql::build_router().with_state(state.clone()));
+    let routes = Router::new().route("/health", get(async || "ok\n"));
+    add_sql_endpoints(state, routes.route("/", root))
+}
+
+fn add_sql_endpoints(state: AppState, routes: Router) -> Router {
     // The wildcard does not cover `Authorization`, so the requested headers are echoed.
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
-    let sql_router = sql::build_router().with_state(state.clone());
-    Router::new()
-        .route("/", get(serve_root).with_state(sql_router.clone()))
-        .merge(sql_router)
-        .merge(status_page::build_asset_router())
-        .merge(admin_router)
+    routes
+        .merge(sql::build_router().with_state(state.clone()))
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
         .layer(cors)
@@ -100,10 +136,14 @@ pub fn build_router(state: AppState, admin_router: Router) -> Router {
 }
 
 /// Serves the status page, or the WebSocket of a client that names its tenant in `Host`.
-async fn serve_root(State(sql_router): State<Router>, mut request: Request) -> Response {
+async fn serve_root(sql_router: State<Router>, request: Request) -> Response {
     if !request.headers().contains_key(header::SEC_WEBSOCKET_KEY) {
         return status_page::create_response();
     }
+    serve_websocket(sql_router, request).await
+}
+
+async fn serve_websocket(State(sql_router): State<Router>, mut request: Request) -> Response {
     *request.uri_mut() = Uri::from_static("/ws");
     sql_router.oneshot(request).await.into_response()
 }

@@ -84,7 +84,7 @@ pub(crate) async fn check_origin(
 /// Without authentication, refuses requests that a browser sends for a page from another machine.
 /// Any web site could otherwise run SQL on its visitor's loopback address.
 pub(crate) fn find_origin_error(state: &AppState, headers: &HeaderMap) -> Option<ApiError> {
-    if !state.authenticator.is_disabled() {
+    if !state.checks_origin {
         return None;
     }
     // A page whose name resolves to the loopback address sends no `Origin` with a GET.

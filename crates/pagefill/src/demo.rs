@@ -88,9 +88,10 @@ impl DemoArgs {
         .await?;
 
         print_line(format!(
-            "3. Committing {WRITE_COUNT_BEFORE_CRASH} orders to each"
+            "3. Committing {WRITE_COUNT_BEFORE_CRASH} orders to each through `pagefill proxy`, which calls their owners"
         ))?;
-        let client = Client::new(&cluster.servers[0])?;
+        let proxy = cluster.start_proxy().await?;
+        let client = Client::new(&proxy, &cluster.servers[0])?;
         let statuses = try_join_all(tenants.iter().map(|tenant| client.warm_up(tenant))).await?;
         let list_owned = |server: &Member| -> Vec<_> {
             let is_owned =
@@ -111,11 +112,12 @@ impl DemoArgs {
             .iter()
             .find(|server| server.pid != victim.pid)
             .context("no second server")?;
-        let (lost_tenants, client) = (list_owned(victim), Client::new(survivor)?);
+        let (lost_tenants, client) = (list_owned(victim), Client::new(&proxy, survivor)?);
 
         print_line(format!(
-            "4. Killing {} with SIGKILL and deleting its disk",
-            victim.node_id
+            "4. Killing {}, which the proxy is using for {} tenants, and deleting its disk",
+            victim.node_id,
+            lost_tenants.len()
         ))?;
         fail_over(&client, victim, &lost_tenants, customer_count).await?;
 
@@ -139,13 +141,14 @@ struct Client {
 }
 
 impl Client {
-    fn new(server: &Member) -> Result<Self> {
+    /// SQL goes to `proxy`, and the requests for a status to `server`.
+    fn new(proxy: &Member, server: &Member) -> Result<Self> {
         Ok(Self {
             http: reqwest::Client::builder()
                 .no_proxy()
                 .timeout(TIMEOUT)
                 .build()?,
-            url: server.url.clone(),
+            url: proxy.url.clone(),
             admin: AdminOptions::from_url(&server.url),
         })
     }

@@ -80,6 +80,8 @@ fn print_instructions(cluster: &LocalCluster) -> Result<()> {
         ]);
     }
     let (store_url, url) = (&cluster.store.url, &cluster.servers[0].url);
+    let urls: Vec<_> = cluster.servers.iter().map(|server| &*server.url).collect();
+    let urls = urls.join(",");
     print_line(format!(
         "{}
 
@@ -89,8 +91,10 @@ In another terminal:
   export PAGEFILL_URL={url} PAGEFILL_STORE={STORE_LOCATION} PAGEFILL_STORE_ENDPOINT={store_url}
   export AWS_ACCESS_KEY_ID=dev AWS_SECRET_ACCESS_KEY=dev
   pagefill create acme          # or: pagefill import acme FILE
+  pagefill proxy --url {urls}
 
-Then give a libSQL client the URL {url}/t/acme/
+Then give a libSQL client the URL http://127.0.0.1:8000/t/acme/
+The Python and Rust drivers need no proxy, and take {url}/t/acme/
 Kill any server to see a failover. Ctrl-C stops everything.",
         table.trim_fmt()
     ))

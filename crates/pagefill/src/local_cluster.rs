@@ -44,7 +44,15 @@ impl LocalCluster {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let directory = fs::canonicalize(directory)?;
-        let store = Member::spawn(&directory, "store", None, None, &["store", "--dir"], |_| {})?;
+        let store = Member::spawn(
+            &directory,
+            "store",
+            None,
+            None,
+            |command, data_directory| {
+                command.args(["store", "--dir"]).arg(data_directory);
+            },
+        )?;
         store.wait_until_ready("_stats").await?;
         Ok(Self {
             servers: Vec::new(),
@@ -66,8 +74,10 @@ impl LocalCluster {
             let port = first_port
                 .map(|port| port.checked_add(index).context("--port is too high"))
                 .transpose()?;
-            let configure = |command: &mut Command| {
+            let configure = |command: &mut Command, data_directory: &Path| {
                 command
+                    .args(["serve", "--data-dir"])
+                    .arg(data_directory)
                     .args([
                         "--store",
                         STORE_LOCATION,
@@ -82,13 +92,11 @@ impl LocalCluster {
                     .env("AWS_SECRET_ACCESS_KEY", "pagefill")
                     .env_remove("AWS_SESSION_TOKEN");
             };
-            let subcommand = ["serve", "--data-dir"];
             let server = Member::spawn(
                 &self.directory,
                 &node_id,
                 Some(rack.clone()),
                 port,
-                &subcommand,
                 configure,
             )?;
             self.servers.push(server);
@@ -100,6 +108,16 @@ impl LocalCluster {
         )
         .await?;
         Ok(())
+    }
+
+    /// Starts a proxy for all servers.
+    pub async fn start_proxy(&self) -> Result<Member> {
+        let urls: Vec<_> = self.servers.iter().map(|server| &*server.url).collect();
+        let proxy = Member::spawn(&self.directory, "proxy", None, None, |command, _| {
+            command.args(["proxy", "--url", &urls.join(",")]);
+        })?;
+        proxy.wait_until_ready("health").await?;
+        Ok(proxy)
     }
 
     pub fn get_store_options(&self) -> StoreOptions {
@@ -117,24 +135,20 @@ impl LocalCluster {
 }
 
 impl Member {
-    /// Runs this program with `subcommand`, whose last element is the flag for its data directory.
+    /// Runs this program with the subcommand that `configure` adds, which gets the data directory.
     fn spawn(
         directory: &Path,
         node_id: &str,
         rack: Option<String>,
         port: Option<u16>,
-        subcommand: &[&str],
-        configure: impl FnOnce(&mut Command),
+        configure: impl FnOnce(&mut Command, &Path),
     ) -> Result<Self> {
         let address = port.map_or_else(allocate_address, |port| ([127, 0, 0, 1], port).into());
         let data_directory = directory.join(node_id);
         let log_path = data_directory.with_extension("log");
         let mut command = Command::new(std::env::current_exe()?);
-        command
-            .args(subcommand)
-            .arg(&data_directory)
-            .args(["--listen", &address.to_string()]);
-        configure(&mut command);
+        configure(&mut command, &data_directory);
+        command.args(["--listen", &address.to_string()]);
         // Ctrl-C reaches only the parent, which stops the servers before their store.
         command.process_group(0);
         // SAFETY: the closure makes one system call and neither allocates nor locks, so it is

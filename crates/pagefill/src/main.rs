@@ -9,11 +9,13 @@ mod demo;
 mod dev;
 mod durability;
 mod import;
+mod listen;
 mod local_cluster;
 mod log_queue;
 mod operate;
 mod output;
 mod process;
+mod proxy;
 mod serve;
 mod settings;
 mod standby_cache;
@@ -47,6 +49,8 @@ enum Command {
     Dev(dev::DevArgs),
     /// Run one server
     Serve(Box<serve::ServeArgs>),
+    /// Give the clients on this host failover, by forwarding their SQL to a cluster
+    Proxy(proxy::ProxyArgs),
     /// Run the stand-in for S3, with its latency and rate limits
     Store(pagefill_s3sim::StoreArgs),
     /// Make tenants from SQLite files, which may be in use, or from Litestream replicas
@@ -111,6 +115,7 @@ impl Command {
             Self::Demo(args) => process::run_until_signal(args.run()).await,
             Self::Dev(args) => args.run().await,
             Self::Serve(args) => args.run().await,
+            Self::Proxy(args) => args.run().await,
             Self::Store(args) => pagefill_s3sim::run(args).await,
             Self::Import(args) => args.run().await,
             Self::Cutover(args) => args.run().await,
@@ -165,10 +170,14 @@ fn main() -> ExitCode {
         pagefill_sqlite::set_view_rowids_enabled(matches!(command, Command::ExplainWithViewRowids));
         pagefill_sqlite::install_allocator().expect("SQLite is not initialized yet");
     }
-    let is_daemon = matches!(command, Command::Serve(_) | Command::Store(_));
+    let is_daemon = matches!(
+        command,
+        Command::Serve(_) | Command::Proxy(_) | Command::Store(_)
+    );
     let may_run_sql = !matches!(
         command,
         Command::Store(_)
+            | Command::Proxy(_)
             | Command::Restore(_)
             | Command::Fork(_)
             | Command::Verify(_)

@@ -18,6 +18,7 @@ use crate::{
     cutovers::run_cutovers,
     deployment::{Deployment, DeploymentOptions},
     disk_images::DiskImages,
+    failover_clients::FailoverClients,
     fault::Fault,
     fork_chain::ForkChain,
     liveness,
@@ -67,6 +68,8 @@ pub struct RunOptions {
     pub checks_timing: bool,
     /// Whether some commits change over 4 MiB.
     pub has_large_batches: bool,
+    /// Whether there are also clients of the Rust driver and of a proxy, whose links fail too.
+    pub has_failover_clients: bool,
     /// How many servers get a request only every few seconds.
     pub idle_server_count: usize,
     /// How long one round in 25 lasts. It should exceed every lease and timeout of the servers.
@@ -149,6 +152,10 @@ async fn load_and_check(
         false => (None, Some(ForkChain::create(deployment).await?)),
     };
     let recorders = import_tenants(deployment, options.row_count, key.as_ref()).await?;
+    let failover_clients = match options.has_failover_clients {
+        true => Some(FailoverClients::start(deployment).await?),
+        false => None,
+    };
     deployment.start_stopped_servers().await?;
 
     let (mut rng, stop) = (Rng::with_seed(options.seed), CancellationToken::new());
@@ -157,6 +164,9 @@ async fn load_and_check(
         options.durability.set_initial_level(recorder).await?;
         (recorder.has_large_batches).store(options.has_large_batches, Relaxed);
         recorder.spawn_clients(&mut tasks, &mut rng, options.idle_server_count, &stop);
+        if let Some(clients) = &failover_clients {
+            clients.spawn_clients(recorder, &mut tasks, &mut rng, &stop)?;
+        }
         maintenance::spawn_maintenance(
             &mut tasks,
             recorder,
@@ -211,11 +221,19 @@ async fn load_and_check(
         };
         report.lock().record_result(&format!("{command:?}"), result);
     }));
+    let link_faults = (failover_clients.as_ref())
+        .map(|clients| clients.run_link_faults(rng.fork(), report, &stop));
     let rounds = async {
         let _guard = stop.drop_guard_ref();
         run_fault_rounds(deployment, options, &recorders, rng, report).await
     };
-    let (rounds_result, forks_result, undo_result, _) = tokio::join!(rounds, forks, undo, commands);
+    let (rounds_result, forks_result, undo_result, ..) = tokio::join!(
+        rounds,
+        forks,
+        undo,
+        commands,
+        OptionFuture::from(link_faults)
+    );
     report
         .lock()
         .record_result("undo", undo_result.flatten().transpose());

@@ -1,4 +1,4 @@
-//! Checks pagefill's promises from outside: real processes, public interfaces, no product code.
+//! Checks pagefill's promises from outside: real processes, public interfaces, no server code.
 //!
 //! [`workload`] records a [`history`] while [`injector`] breaks a [`deployment`]; [`checker`] judges
 //! the history and [`audit`] the files. [`harness`] runs all of it.
@@ -13,6 +13,7 @@ pub mod deployment;
 pub mod disk;
 pub mod disk_images;
 pub mod endpoints;
+pub mod failover_clients;
 pub mod fault;
 mod fork_chain;
 pub mod harness;

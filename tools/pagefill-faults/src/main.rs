@@ -69,6 +69,9 @@ struct RunArguments {
     /// Servers in each cluster that get a request only every few seconds
     #[arg(long, default_value_t = 0)]
     idle_server_count: usize,
+    /// Also send requests through the Rust driver and `pagefill proxy`, and fail their links
+    #[arg(long)]
+    failover_clients: bool,
     /// Kinds of fault, such as kill,freeze [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -233,6 +236,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<Report> {
         durability: Durability::Bucket,
         checks_timing: !arguments.busy_machine,
         has_large_batches: true,
+        has_failover_clients: arguments.failover_clients,
         checks_undo: arguments.undo,
         commands: arguments.commands,
         idle_server_count: arguments.idle_server_count,

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -27,6 +27,8 @@ const FIRST_SOURCE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
 pub enum Endpoint {
     Server(usize),
     Store,
+    /// Any process that does not connect from a server's address.
+    Client,
 }
 
 /// A direction of traffic: `(sender, receiver)`.
@@ -84,7 +86,7 @@ impl Network {
         self.reset.notify_waiters();
     }
 
-    /// Starts a proxy to `target`. It closes connections whose source is not that of a server.
+    /// Starts a proxy to `target`.
     pub async fn start_proxy(
         self: &Arc<Self>,
         target: Endpoint,
@@ -117,8 +119,7 @@ impl Network {
         target: Endpoint,
         target_address: SocketAddr,
     ) -> Result<()> {
-        let client =
-            find_server(client_stream.peer_addr()?.ip()).context("the client is no server")?;
+        let client = find_server(client_stream.peer_addr()?.ip()).unwrap_or(Endpoint::Client);
         let target_stream = TcpStream::connect(target_address).await?;
         client_stream.set_nodelay(true)?;
         target_stream.set_nodelay(true)?;

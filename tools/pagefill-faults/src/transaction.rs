@@ -1,9 +1,12 @@
 //! The kinds of transaction that the workload sends, and what each one records.
 
+mod driver;
+
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
+use pagefill_client::Connection;
 use pagefill_testkit::{HranaClient, HranaError, HranaStream, Statement, StatementResult, Value};
 
 use crate::{
@@ -75,15 +78,22 @@ struct Transaction<'a> {
     uses_websocket: bool,
 }
 
-/// Runs one transaction through `client`, records it and returns its outcome.
+/// The way by which a transaction reaches the cluster.
+pub enum Entry<'a> {
+    /// A client of the server at this URL.
+    Server(&'a HranaClient, &'a str),
+    Proxy(&'a HranaClient),
+    Driver(Box<Connection>),
+}
+
+/// Runs one transaction through `entry`, records it and returns its outcome.
 pub async fn run_transaction(
     recorder: &Recorder,
-    client: &HranaClient,
-    url: &str,
+    mut entry: Entry<'_>,
     kind: RequestKind,
     rng: &mut Rng,
 ) -> Outcome {
-    let uses_websocket = kind.choose_websocket(rng);
+    let uses_websocket = !matches!(entry, Entry::Driver(_)) && kind.choose_websocket(rng);
     let transport = if uses_websocket { "WebSocket" } else { "HTTP" };
     let mut transaction = Transaction {
         recorder,
@@ -95,7 +105,15 @@ pub async fn run_transaction(
         uses_websocket,
     };
     let invoked_at = recorder.read_clock();
-    let outcome = match transaction.execute_request(client, kind).await {
+    let (result, entry_name) = match &mut entry {
+        Entry::Server(client, url) => (transaction.execute_request(client, kind).await, *url),
+        Entry::Proxy(client) => (transaction.execute_request(client, kind).await, "the proxy"),
+        Entry::Driver(connection) => (
+            transaction.execute_in_driver(connection, kind).await,
+            "the driver",
+        ),
+    };
+    let outcome = match result {
         Ok(sequences) => Outcome::Acknowledged { sequences },
         Err(error) => match error.downcast_ref() {
             Some(error) => Outcome::from_error(error, transaction.is_commit_sent),
@@ -104,10 +122,14 @@ pub async fn run_transaction(
             },
         },
     };
-    let record_operation = |reads, writes, outcome| {
+    let record_operation = |reads, writes, mut outcome| {
+        // Only a read of the same driver or proxy settles its unknown write.
+        if let Outcome::Unknown { has_response, .. } = &mut outcome {
+            *has_response &= matches!(entry, Entry::Server(..));
+        }
         recorder.record_operation(Operation {
             is_backup_read: false,
-            description: format!("{kind:?} over {transport} at {url}"),
+            description: format!("{kind:?} over {transport} at {entry_name}"),
             invoked_at,
             completed_at: recorder.read_clock(),
             reads,

@@ -21,7 +21,7 @@ use crate::{
     endpoints::Endpoints,
     history::{History, Operation, Outcome, Write},
     schema,
-    transaction::{RequestKind, run_transaction},
+    transaction::{Entry, RequestKind, run_transaction},
 };
 
 /// Not above a server's own timeouts, so that clients disconnect from requests in progress.
@@ -60,7 +60,7 @@ impl Traffic {
         }
     }
 
-    fn choose_request_kind(self, has_writes: bool, rng: &mut Rng) -> RequestKind {
+    pub(crate) fn choose_request_kind(self, has_writes: bool, rng: &mut Rng) -> RequestKind {
         if self != Self::Mixed {
             return self.list_probes()[rng.usize(..self.list_probes().len())];
         }
@@ -131,6 +131,10 @@ impl Recorder {
         self.started_at.elapsed()
     }
 
+    pub fn count_operations(&self) -> usize {
+        self.operations.lock().len()
+    }
+
     pub fn record_operation(&self, operation: Operation) {
         self.operations.lock().push(operation);
     }
@@ -180,7 +184,9 @@ impl Recorder {
             for &kind in self.get_traffic().list_probes() {
                 let description = format!("{url} answers an {kind:?} of {}", self.tenant);
                 wait_until(&description, RECOVERY_TIMEOUT, || async {
-                    let outcome = run_transaction(self, client, url, kind, &mut Rng::new()).await;
+                    let outcome =
+                        run_transaction(self, Entry::Server(client, url), kind, &mut Rng::new())
+                            .await;
                     ensure!(
                         matches!(outcome, Outcome::Acknowledged { .. }),
                         "{outcome:?}"
@@ -247,6 +253,6 @@ impl Recorder {
         };
         let clients = [&self.short_timeout_clients, &self.long_timeout_clients][rng.usize(..2)];
         let url = &self.endpoints.urls[server_index];
-        run_transaction(self, &clients[server_index], url, kind, rng).await;
+        run_transaction(self, Entry::Server(&clients[server_index], url), kind, rng).await;
     }
 }

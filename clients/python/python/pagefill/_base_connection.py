@@ -95,6 +95,7 @@ class BaseConnection:
         cached_statements: int = 128,
         autocommit: int = LEGACY_TRANSACTION_CONTROL,
         ca_file: str | os.PathLike[str] | None = None,
+        seeds_only: bool = False,
     ) -> None:
         """`cached_statements` has no effect, because the server caches statements."""
         self._native, self._is_initialized = None, False
@@ -108,7 +109,9 @@ class BaseConnection:
         self.text_factory: Callable[[bytes], Any] = str
         certificates = None if ca_file is None else Path(ca_file).read_bytes()
         token = "" if token is None else token
-        self._native = NativeConnection(url, token, timeout, certificates, self._is_async)
+        self._native = NativeConnection(
+            url, token, timeout, certificates, bool(seeds_only), self._is_async
+        )
         self._is_initialized = True
         self._begin_if_required()
 

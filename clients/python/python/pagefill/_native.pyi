@@ -29,6 +29,7 @@ class Connection:
         token: str,
         timeout_seconds: float,
         root_certificates: bytes | None,
+        seeds_only: bool,
         is_async: bool,
     ) -> Connection: ...
     @property

@@ -14,7 +14,7 @@ from .connection import Connection, FormatCursor
 from .creation import DatabaseCreation
 from .operations import DatabaseOperations
 
-OPTION_NAMES = {"ca_file", "init_command", "timeout", "transaction_mode"}
+OPTION_NAMES = {"ca_file", "init_command", "seeds_only", "timeout", "transaction_mode"}
 
 
 class DatabaseFeatures(features.DatabaseFeatures):  # type: ignore[misc]

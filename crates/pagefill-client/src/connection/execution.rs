@@ -5,8 +5,7 @@ use pagefill_hrana::{SqlSource, Stmt, StreamRequest};
 use super::Connection;
 use crate::codec::{RequestResult, StepResult};
 use crate::effects::Effects;
-use crate::request::{chain_statements, create_step, negate_success};
-use crate::stream::Payload;
+use crate::request::{Payload, chain_statements, create_step, negate_success};
 use crate::{Error, ErrorKind, Parameters, QueryResult, Result, TransactionMode};
 
 /// `execute_many` starts another request after this many bytes.

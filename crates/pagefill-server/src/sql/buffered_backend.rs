@@ -3,22 +3,46 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagefill_client::relay::Sender;
 use pagefill_cluster::{Grant, IdempotencyKey, ParsedPipeline};
 use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
+use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::buffer_budget::Reservation;
-use crate::{ApiError, Backend, BufferBudget, ErrorKind};
+use crate::{ApiError, Backend, BufferBudget, ErrorKind, Proxy};
 
 #[derive(Clone)]
 pub(crate) struct BufferedBackend {
-    pub backend: Arc<dyn Backend>,
+    pub upstream: Upstream,
     pub buffers: BufferBudget,
 }
 
+#[derive(Clone)]
+pub(crate) enum Upstream {
+    Local(Arc<dyn Backend>),
+    /// The sender is one HTTP request or one WebSocket.
+    Proxy(Arc<Proxy>, Arc<Mutex<Sender>>),
+}
+
 impl BufferedBackend {
+    /// Returns `None` in a proxy.
+    pub fn get_local(&self) -> Option<&dyn Backend> {
+        match &self.upstream {
+            Upstream::Local(backend) => Some(&**backend),
+            Upstream::Proxy(..) => None,
+        }
+    }
+
+    /// In a proxy, sets the token that later requests of the same WebSocket pass on.
+    pub fn set_token(&self, token: &Option<String>) {
+        if let Upstream::Proxy(_, sender) = &self.upstream {
+            sender.lock().token.clone_from(token);
+        }
+    }
+
     /// Returns the JSON response, with the reservation to hold until the client has received it.
     /// A response that exceeds the budget is dropped, and its stream is closed.
     pub async fn execute(
@@ -28,9 +52,19 @@ impl BufferedBackend {
         grant: Grant,
         key: Option<IdempotencyKey>,
     ) -> Result<(Bytes, Option<Reservation>), ApiError> {
+        let backend = match &self.upstream {
+            Upstream::Local(backend) => backend,
+            Upstream::Proxy(proxy, sender) => {
+                let sender = sender.lock().clone();
+                return Ok((
+                    Box::pin(proxy.send_pipeline(tenant, request, &sender)).await?,
+                    None,
+                ));
+            }
+        };
         let mut pipeline = ParsedPipeline::new(request, grant.profile).await?;
         pipeline.key = key;
-        let json = self.backend.execute(tenant, &pipeline, grant).await?;
+        let json = backend.execute(tenant, &pipeline, grant).await?;
         let refusal = match self.buffers.reserve_if_large(tenant, json.len()) {
             Ok(reservation) => return Ok((json, reservation)),
             Err(refusal) => refusal,
@@ -41,7 +75,7 @@ impl BufferedBackend {
             if let Ok(close) =
                 ParsedPipeline::new(PipelineRequest { baton, requests }, grant.profile).await
             {
-                _ = self.backend.execute(tenant, &close, grant).await;
+                _ = backend.execute(tenant, &close, grant).await;
             }
         }
         if grant.access == Access::ReadOnly || !pipeline.may_commit().await {

@@ -1,6 +1,7 @@
 //! The Hrana endpoints, over HTTP and WebSocket.
 
 mod buffered_backend;
+mod client_state;
 mod cursor_file;
 mod http;
 mod json;
@@ -13,7 +14,7 @@ mod websocket;
 use axum::Router;
 use axum::routing::{get, post};
 
-pub(crate) use self::buffered_backend::BufferedBackend;
+pub(crate) use self::buffered_backend::{BufferedBackend, Upstream};
 pub(crate) use self::http::{RefusalLog, answer_pipeline_request};
 use crate::AppState;
 

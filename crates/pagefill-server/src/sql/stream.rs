@@ -12,8 +12,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::io::AsyncBufRead;
 
-use super::BufferedBackend;
 use super::cursor_file::CursorFile;
+use super::{BufferedBackend, Upstream};
 use crate::buffer_budget::{Reservation, attach_reservation};
 use crate::{ApiError, ErrorKind};
 
@@ -117,6 +117,23 @@ impl BackendStream {
         request: StreamRequest,
         grant: Grant,
     ) -> Result<Cursor, ApiError> {
+        if let Upstream::Proxy(proxy, sender) = &self.backend.upstream {
+            let (baton, sender) = (self.baton.clone(), sender.lock().clone());
+            let batch = match request {
+                StreamRequest::SpoolBatch { batch } => Some(batch),
+                _ => None,
+            };
+            let response = Box::pin(proxy.send_cursor(&self.tenant, baton, batch, &sender)).await?;
+            self.baton = response.baton;
+            return Ok(Cursor {
+                byte_count: response.content.len() as u64,
+                lines: Box::new(io::Cursor::new(response.content)),
+                commit_state: match response.may_have_committed {
+                    true => CommitState::Committed,
+                    false => CommitState::NotCommitted,
+                },
+            });
+        }
         let (initial_baton, mut run_count) = (self.baton.clone(), 0);
         loop {
             let (chunk, reservation) = self.fetch_chunk(request.clone(), grant).await?;

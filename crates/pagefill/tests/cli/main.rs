@@ -13,6 +13,7 @@ mod limits;
 mod membership;
 mod migration;
 mod operate;
+mod proxy;
 mod replica_writer;
 mod retention;
 mod security;

@@ -35,6 +35,7 @@ fn build_run_options(faults: &[Fault], durability: Durability) -> RunOptions {
         durability,
         checks_timing: false,
         has_large_batches: false,
+        has_failover_clients: false,
         checks_undo: false,
         commands: Vec::new(),
         idle_server_count: 0,

@@ -2,6 +2,7 @@
 
 mod availability;
 mod backup_chain;
+mod client_failover;
 mod cold_descents;
 mod crashes;
 mod differential;

@@ -19,6 +19,7 @@ OPTION_PARSERS: dict[str, Any] = {
     "ca_file": str,
     "detect_types": int,
     "isolation_level": str,
+    "seeds_only": util.asbool,
     "timeout": float,
 }
 

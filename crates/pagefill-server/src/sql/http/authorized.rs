@@ -69,7 +69,8 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         // An earlier copy of a request with a key may have been applied.
         if key.is_none()
             && may_refuse_unparsed(&json)
-            && let Some(refusal) = state.backend.backend.refuse_early(&tenant)
+            && let Some(backend) = state.backend.get_local()
+            && let Some(refusal) = backend.refuse_early(&tenant)
         {
             return Err(ApiError::from(refusal.await).into());
         }

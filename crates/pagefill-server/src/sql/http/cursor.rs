@@ -3,7 +3,7 @@
 use std::io;
 
 use axum::body::Body;
-use axum::extract::{RawQuery, State};
+use axum::extract::RawQuery;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::{Batch, StreamRequest};
@@ -13,9 +13,10 @@ use tokio_util::io::ReaderStream;
 
 use super::authorized::Authorized;
 use super::expired_stream::report_stream_error;
+use crate::sql::client_state::ClientState;
 use crate::sql::stream::{BackendStream, Cursor};
 use crate::sql::tenant::Tenant;
-use crate::{ApiError, AppState, get_bearer_token};
+use crate::{ApiError, get_bearer_token};
 
 const BODY_CHUNK_BYTES: usize = 64 << 10;
 
@@ -26,7 +27,7 @@ pub(super) struct CursorRequest {
 }
 
 pub(super) async fn serve_cursor(
-    State(state): State<AppState>,
+    ClientState(state): ClientState,
     Authorized {
         tenant,
         grant,
@@ -55,7 +56,7 @@ pub(super) async fn serve_cursor(
 }
 
 pub(super) async fn serve_dump(
-    State(state): State<AppState>,
+    ClientState(state): ClientState,
     Tenant(tenant): Tenant,
     headers: HeaderMap,
     RawQuery(query): RawQuery,

@@ -114,7 +114,9 @@ pub(super) fn add_origin_headers(state: &AppState, tenant: &TenantName, response
     if is_refused {
         headers.insert(REFUSAL_HEADER, HeaderValue::from_static("1"));
     }
-    let Some(origin) = state.backend.backend.get_key_origin(tenant) else {
+    let Some(origin) =
+        (state.backend.get_local()).and_then(|backend| backend.get_key_origin(tenant))
+    else {
         return;
     };
     headers.insert(TIME_HEADER, origin.time_ms.into());
@@ -137,6 +139,8 @@ pub(super) async fn serve_heartbeat(
     Authorized { tenant, body, .. }: Authorized<Heartbeat>,
 ) -> Result<StatusCode, ApiError> {
     let baton = Baton::decode(&body.baton)?;
-    state.backend.backend.send_heartbeat(&tenant, baton).await;
+    if let Some(backend) = state.backend.get_local() {
+        backend.send_heartbeat(&tenant, baton).await;
+    }
     Ok(StatusCode::NO_CONTENT)
 }

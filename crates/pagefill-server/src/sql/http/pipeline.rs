@@ -1,6 +1,7 @@
 //! Pipelines of Hrana 2 and 3.
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use pagefill_format::TenantName;
@@ -12,13 +13,15 @@ use super::create_json_response;
 use super::expired_stream::{answer_expired_rollback, report_stream_error};
 use super::keys::{KEYED_PIPELINE_PATH, add_origin_headers};
 use crate::buffer_budget::attach_reservation;
+use crate::client_routes::RouteQuery;
 use crate::sql::buffered_backend::find_baton;
+use crate::sql::client_state::ClientState;
 use crate::sql::stream::report_invalid_response;
 use crate::sql::tenant::Tenant;
 use crate::{ApiError, AppState};
 
 pub(super) async fn serve_pipeline(
-    State(state): State<AppState>,
+    ClientState(state): ClientState,
     Tenant(tenant): Tenant,
     request: Request,
 ) -> Response {
@@ -31,8 +34,24 @@ pub(crate) async fn answer_pipeline_request(
     request: Request,
 ) -> Response {
     let keyed_tenant = (request.uri().path() == KEYED_PIPELINE_PATH).then(|| tenant.clone());
+    let route_query = RouteQuery::from_request(state, &tenant, request.headers());
+    let route_query = match route_query {
+        Ok(query) => query,
+        Err(error) => return error.into_response(),
+    };
     let mut response = match Authorized::read_request(state, tenant, request).await {
-        Ok(request) => execute_pipeline(state, request).await.into_response(),
+        // A driver then sends its request without a key, and the proxy adds one of its own.
+        Ok(_) if keyed_tenant.is_some() && state.backend.get_local().is_none() => ApiError::new(
+            StatusCode::NOT_FOUND,
+            "NOT_FOUND",
+            "a proxy has no endpoint v3/keyed/pipeline",
+        )
+        .into_response(),
+        Ok(request) => {
+            let mut response = execute_pipeline(state, request).await.into_response();
+            route_query.inspect(|query| query.add_route(&mut response));
+            response
+        }
         Err(error) => Err::<(), _>(error).into_response(),
     };
     if let Some(tenant) = keyed_tenant {

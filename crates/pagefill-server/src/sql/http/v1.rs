@@ -1,7 +1,6 @@
 //! Version 1 of Hrana over HTTP, in which each request has a stream of its own.
 
 use axum::Json;
-use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::{Batch, BatchStep, Error, Stmt, StreamRequest};
@@ -14,6 +13,7 @@ use serde_json::value::RawValue;
 use super::authorized::Authorized;
 use super::create_json_response;
 use crate::buffer_budget::attach_reservation;
+use crate::sql::client_state::ClientState;
 use crate::sql::stream::{BackendStream, report_invalid_response};
 use crate::{ApiError, AppState};
 
@@ -39,7 +39,7 @@ struct StepErrors {
 }
 
 pub(super) async fn serve_execute(
-    State(state): State<AppState>,
+    ClientState(state): ClientState,
     request: Authorized<ExecuteRequest>,
 ) -> Result<Response, ApiError> {
     let convert_body = |ExecuteRequest { stmt }| StreamRequest::Execute { stmt };
@@ -47,7 +47,7 @@ pub(super) async fn serve_execute(
 }
 
 pub(super) async fn serve_batch(
-    State(state): State<AppState>,
+    ClientState(state): ClientState,
     mut request: Authorized<BatchRequest>,
 ) -> Result<Response, ApiError> {
     // A native client's statements autocommit after an `OR ROLLBACK` has ended their transaction.

@@ -37,6 +37,7 @@ use self::router::{Request, Route, Router};
 use self::stream::{Job, Operation};
 use crate::client_socket::ReadLimit;
 use crate::sql::MAX_REQUEST_BYTES;
+use crate::sql::client_state::ClientState;
 use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
 use crate::{ApiError, AppState};
@@ -123,6 +124,8 @@ pub(super) async fn accept_upgrade(
     {
         return Err(crate::sql::http::reject_protobuf().await);
     }
+    // Its token arrives in `hello`.
+    let ClientState(state) = ClientState::new(state, &Default::default());
     let task_token = state.tasks.token();
     Ok(upgrade
         .read_buffer_size(16 << 10)
@@ -288,6 +291,7 @@ impl Connection {
     async fn handle_hello(&mut self, token: Option<String>) -> Result<(), ApiError> {
         let SocketState { state, tenant, .. } = &*self.socket;
         self.grant = Some((state.authenticator).authorize_tenant(token.as_deref(), tenant)?);
+        state.backend.set_token(&token);
         *self.socket.token.lock() = token;
         *self.socket.latest_grant.lock() = self.grant;
         self.read_limit.remove();

@@ -59,11 +59,12 @@ async fn settings_and_counters_survive_a_failover() {
 }
 
 #[tokio::test]
-async fn transaction_of_a_lost_owner_can_only_roll_back() {
+async fn transaction_that_cannot_be_replayed_can_only_roll_back() {
     let service = Service::start(3, &[]).await;
     let mut connection = service.connect();
     let script = "BEGIN; PRAGMA recursive_triggers = ON; INSERT INTO t (value) VALUES (1)";
     run_script(&mut connection, script).await;
+    query_value::<i64>(&mut connection, "SELECT random()").await;
     service.wipe_owner().await;
     for sql in ["INSERT INTO t (value) VALUES (2)", "COMMIT", "SELECT 1"] {
         let error = connection.execute(sql, ()).await.unwrap_err();
@@ -78,15 +79,11 @@ async fn transaction_of_a_lost_owner_can_only_roll_back() {
 #[tokio::test]
 async fn transaction_continues_after_the_loss_of_its_entry_server() {
     let service = Service::start(3, &["--transaction-idle-timeout", "1m"]).await;
-    let servers = &service.cluster.servers;
-    let status = servers[0].admin().get_tenant(TENANT).await.unwrap();
-    let mut others = servers.iter();
-    let entry = others.find(|server| Some(&server.node_id) == status.witness.as_ref());
-    let entry = entry.unwrap();
-    let mut connections = std::iter::repeat_with(|| service.connect());
-    let has_entry = |connection: &Connection| {
-        (connection.get_preferred_url()).starts_with(&format!("{}/", entry.url()))
-    };
+    let [_, standby, entry] = service.wait_for_group().await;
+    let urls = [standby, entry].map(|server| format!("{}/t/{TENANT}/", server.url()));
+    let config = Config::new(&urls.join(",")).unwrap().with_seeds_only();
+    let mut connections = std::iter::repeat_with(|| Client::new().connect(&config));
+    let has_entry = |connection: &Connection| connection.get_preferred_url() == urls[1];
     let mut connection = connections.find(has_entry).unwrap();
     run_script(&mut connection, "BEGIN; INSERT INTO t (value) VALUES (1)").await;
     entry.wipe().await.unwrap();

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagefill_client::{Config, Connection, ErrorKind, Result};
+use pagefill_client::{Client, Config, Connection, ErrorKind, Result};
 use pagefill_testkit::wait_until;
 
-use super::proxy::{Fault, Proxy, Symptom};
+use super::fault_proxy::{Fault, Proxy, Symptom};
 use super::{Service, TENANT, execute_with_retries, list_values, query_value};
 use crate::fixture::TIMEOUT;
 
@@ -258,12 +258,15 @@ async fn sockets_are_reused_unless_the_server_has_closed_them() {
 
 #[tokio::test]
 async fn later_connections_avoid_a_server_that_has_failed() {
-    let service = Service::start(1, &[]).await;
+    let mut service = Service::start(1, &[]).await;
     let (proxy, _) = service.connect_through_proxy(TENANT).await;
     proxy.inject_fault(LOST_REQUEST, usize::MAX);
-    let healthy_url = format!("{}/t/{TENANT}/", service.cluster.servers[0].url());
+    // It passes on no route.
+    let (healthy_proxy, _) = service.connect_through_proxy(TENANT).await;
+    let healthy_url = healthy_proxy.get_url(TENANT);
     let config = Config::new(&format!("{},{healthy_url}", proxy.get_url(TENANT))).unwrap();
     while proxy.count_requests() == 0 {
+        service.client = Client::new();
         list_values(&mut service.client.connect(&config)).await;
     }
     for _ in 0..20 {

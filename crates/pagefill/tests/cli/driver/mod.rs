@@ -1,35 +1,37 @@
 //! `pagefill-client` against real servers.
 
 mod failover;
+mod fault_proxy;
 mod faults;
-mod proxy;
+mod replay;
+mod routes;
 mod security;
 mod statements;
 mod transactions;
 
 use pagefill_client::{Client, Config, Connection, FromValue};
-use pagefill_testkit::Cluster;
+use pagefill_testkit::{Cluster, Server, wait_until};
 
-use self::proxy::Proxy;
+use self::fault_proxy::Proxy;
 use crate::fixture::Fixture;
 
-const TENANT: &str = "acme";
+pub const TENANT: &str = "acme";
 const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, value UNIQUE)";
 
-struct Service {
-    cluster: Cluster,
+pub struct Service {
+    pub cluster: Cluster,
     client: Client,
-    _fixture: Fixture,
+    pub fixture: Fixture,
 }
 
 impl Service {
     /// Starts servers that have [`TENANT`].
-    async fn start(server_count: usize, serve_arguments: &[&str]) -> Self {
+    pub async fn start(server_count: usize, serve_arguments: &[&str]) -> Self {
         let fixture = Fixture::new().await;
         let service = Self {
             cluster: fixture.start_cluster(server_count, serve_arguments).await,
             client: Client::new(),
-            _fixture: fixture,
+            fixture,
         };
         service.create_tenant(TENANT).await;
         service
@@ -42,6 +44,27 @@ impl Service {
         let mut connection = self.client.connect(&self.create_config(tenant));
         connection.execute(SCHEMA, ()).await.unwrap();
         connection
+    }
+
+    /// Returns the owner, the standby and the witness of [`TENANT`], once it has all three.
+    pub async fn wait_for_group(&self) -> [&Server; 3] {
+        let servers = &self.cluster.servers;
+        let find_group = || async {
+            let status = servers[0].admin().get_tenant(TENANT).await?;
+            let node_ids = [status.owner, status.standby, status.witness]
+                .into_iter()
+                .flatten();
+            let group =
+                node_ids.filter_map(|id| Some(&servers[self.cluster.find_server_index(&id)?]));
+            Ok(Vec::from_iter(group).try_into().ok())
+        };
+        (wait_until(
+            "the tenant has a group",
+            crate::fixture::TIMEOUT,
+            find_group,
+        )
+        .await)
+            .unwrap()
     }
 
     fn create_config(&self, tenant: &str) -> Config {

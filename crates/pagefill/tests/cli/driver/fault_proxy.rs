@@ -24,6 +24,8 @@ pub enum Symptom {
     Status(u16),
     /// The refusal of a pagefill server, which states that the request was not run.
     Overloaded,
+    /// The same, with a delay after which to try again.
+    RetryAfter,
     Silence,
 }
 
@@ -42,6 +44,10 @@ pub struct State {
     pub closed_count: usize,
     /// Behaves as a server that cannot pass on the counters of an expired stream.
     pub removes_restart_baton: bool,
+    /// Otherwise it behaves as `0fdca77`, which has no endpoint for keyed requests.
+    pub forwards_keys: bool,
+    /// The latest request that was not forwarded.
+    pub withheld_request: Option<reqwest::RequestBuilder>,
     fault: Option<(Fault, usize)>,
 }
 
@@ -150,6 +156,14 @@ async fn serve_request(
         }
     }
     socket.read_exact(&mut body).await?;
+    if head.starts_with("GET ")
+        || (head.contains("/keyed/") && !shared.state.lock().unwrap().forwards_keys)
+    {
+        socket
+            .write_all(b"HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n")
+            .await?;
+        return Ok(true);
+    }
     let (fault, removes_restart_baton) = {
         let mut state = shared.state.lock().unwrap();
         state.requests.push(String::from_utf8(body.clone())?);
@@ -167,6 +181,8 @@ async fn serve_request(
             headers = format!("{RESTART_BATON_HEADER}: {}\r\n", baton.to_str()?);
         }
         text = response.text().await?;
+    } else {
+        shared.state.lock().unwrap().withheld_request = Some(request.body(body));
     }
     let symptom = fault.map(|fault| fault.symptom);
     match symptom {
@@ -175,7 +191,10 @@ async fn serve_request(
         Some(Symptom::Status(code)) => {
             (status, text) = (code, r#"{"code": "GATEWAY", "message": "failed"}"#.into())
         }
-        Some(Symptom::Overloaded) => {
+        Some(Symptom::Overloaded | Symptom::RetryAfter) => {
+            if symptom == Some(Symptom::RetryAfter) {
+                headers = "retry-after: 1\r\npagefill-retry-after-ms: 1\r\n".to_owned();
+            }
             (status, text) = (429, r#"{"code": "OVERLOADED", "message": "full"}"#.into())
         }
         Some(Symptom::Silence) => {

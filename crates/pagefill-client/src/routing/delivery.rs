@@ -1,0 +1,384 @@
+//! Sends copies of one request until its outcome is known.
+//!
+//! Invariants:
+//!
+//! - While a copy that can commit may have run, every further copy has its key. Without a key there
+//!   is none, unless the baton is valid for only one.
+//! - An error says that the request has not run only if that holds for every copy.
+//! - Earlier copies stay open. Closing one would cancel it, and could lose its stream.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::exchange::Connected;
+use super::key::{Attempt, Key};
+use super::server::Server;
+use super::{Router, Safety};
+use crate::Error;
+use crate::codec::{Failure, Remedy, Reply};
+use crate::request::{Request, RequestKind};
+
+/// A tenant that is unavailable is so through every server, and each one may wait before it says so.
+/// Only a commit whose outcome is unknown is sent again after this many failed copies.
+const MAX_FAILURE_COUNT: u32 = 3;
+const MAX_REMEDY_COUNT: u32 = 8;
+const MAX_OPEN_COPY_COUNT: usize = 8;
+/// The delay between rounds over all servers doubles from the first to the second.
+const MIN_ROUND_DELAY: Duration = Duration::from_millis(10);
+const MAX_ROUND_DELAY: Duration = Duration::from_millis(500);
+
+/// When to send the next copy.
+enum Trigger {
+    Delay(Duration),
+    /// The failure of a server, which counts only after a delay.
+    FailureOf(Arc<Server>, Duration),
+    Never,
+}
+
+enum Step {
+    Finish(Result<Reply, Failure>),
+    Send(Trigger),
+    /// The latest copy is still open, and its trigger stays.
+    Continue,
+}
+
+pub(super) struct Delivery<'a> {
+    router: &'a Router,
+    request: &'a Request,
+    body: Bytes,
+    safety: Safety,
+    deadline: Instant,
+    key: Option<Key>,
+    next_attempt: Attempt,
+    has_sent_repeat: bool,
+    /// Whether a copy that has ended may have run.
+    may_have_run: bool,
+    /// The servers of the open copies. The latest is last.
+    open_servers: Vec<Arc<Server>>,
+    /// The servers that have got a copy in this round.
+    tried_servers: Vec<Arc<Server>>,
+    round_count: u32,
+    failure_count: u32,
+    remedy_count: u32,
+    /// Settles the request if it ends, or is dropped, with an unknown outcome.
+    runtime: Option<Handle>,
+}
+
+impl<'a> Delivery<'a> {
+    pub fn new(
+        router: &'a Router,
+        request: &'a Request,
+        body: Bytes,
+        safety: Safety,
+        deadline: Instant,
+    ) -> Self {
+        let key = match &safety.application_key {
+            _ if request.kind != RequestKind::Pipeline => None,
+            Some(text) => Some(Key::from_application(text.clone())),
+            None => safety
+                .needs_key
+                .then(|| router.tenant.create_key())
+                .flatten(),
+        };
+        Self {
+            runtime: (key.as_ref().is_some_and(|key| !key.is_from_application()))
+                .then(Handle::current),
+            router,
+            request,
+            body,
+            safety,
+            deadline,
+            key,
+            next_attempt: Attempt::First,
+            has_sent_repeat: false,
+            may_have_run: false,
+            open_servers: Vec::new(),
+            tried_servers: Vec::new(),
+            round_count: 0,
+            failure_count: 0,
+            remedy_count: 0,
+        }
+    }
+
+    pub fn create_settlement(
+        router: &'a Router,
+        request: &'a Request,
+        body: Bytes,
+        key: Key,
+        deadline: Instant,
+    ) -> Self {
+        let mut delivery = Self::new(router, request, body, Safety::default(), deadline);
+        (delivery.key, delivery.next_attempt) = (Some(key), Attempt::Settle);
+        delivery
+    }
+
+    pub async fn run(mut self) -> Result<Reply, Failure> {
+        let result = timeout_at(self.deadline, self.send_copies()).await;
+        let mut failure = match result {
+            Ok(Ok(reply)) => {
+                self.runtime = None;
+                self.router.servers.record_success();
+                return Ok(reply);
+            }
+            Ok(Err(failure)) => failure,
+            Err(_) => Failure::not_run(self.report_timeout()),
+        };
+        failure.may_have_run = !self.is_known_not_run();
+        Err(failure)
+    }
+
+    fn report_timeout(&self) -> Error {
+        let timeout = self.router.config.timeout;
+        let message = match self.open_servers.last().or(self.tried_servers.last()) {
+            Some(server) => format!(
+                "no response from {}: the timeout is {timeout:?}",
+                server.origin
+            ),
+            None => format!(
+                "cannot reach {}: the timeout is {timeout:?}",
+                self.router.config.seeds[0].origin
+            ),
+        };
+        Error::new("TIMEOUT", message)
+    }
+
+    fn is_known_not_run(&self) -> bool {
+        !self.may_have_run && self.open_servers.is_empty()
+    }
+
+    /// Returns whether another copy can find out what an earlier one has committed.
+    fn is_commit_in_doubt(&self) -> bool {
+        self.safety.may_commit && self.key.is_some() && !self.is_known_not_run()
+    }
+
+    async fn send_copies(&mut self) -> Result<Reply, Failure> {
+        let (router, request) = (self.router, self.request);
+        let mut copies = FuturesUnordered::new();
+        let idle_socket = (router.select_target(&[]))
+            .and_then(|target| Some((target.server.take_idle_socket()?, target)));
+        let mut next_socket = match idle_socket {
+            Some((socket, target)) => std::future::ready(Ok((target, socket))).boxed(),
+            None => self.prepare_copy(Trigger::Delay(Duration::ZERO)),
+        };
+        loop {
+            let step = tokio::select! {
+                biased;
+                Some((result, server, attempt)) = copies.next() => self.handle_result(result, &server, attempt),
+                connected = &mut next_socket => match connected {
+                    Ok(connected) => {
+                        let (server, attempt) = (connected.0.server.clone(), self.next_attempt);
+                        let key = self.key.as_ref().map(|key| (key, attempt));
+                        let content = (request.kind, self.body.clone());
+                        let http_request = router.build_http_request(&connected.0, content, key, self.deadline);
+                        let response = router.exchange(connected, http_request, request, key.is_some());
+                        let step = self.record_copy(&server);
+                        copies.push(response.map(move |result| (result, server, attempt)));
+                        step
+                    }
+                    Err(error) => self.end_round(error),
+                },
+            };
+            match step {
+                Step::Finish(result) => return result,
+                Step::Send(trigger) => next_socket = self.prepare_copy(trigger),
+                Step::Continue => {}
+            }
+        }
+    }
+
+    fn prepare_copy(&self, trigger: Trigger) -> BoxFuture<'a, Result<Connected, Option<Error>>> {
+        let (router, excluded) = (self.router, self.tried_servers.clone());
+        Box::pin(async move {
+            match trigger {
+                Trigger::Delay(Duration::ZERO) => {}
+                Trigger::Delay(delay) => sleep(delay).await,
+                Trigger::FailureOf(server, delay) => {
+                    if !delay.is_zero() {
+                        sleep(delay).await;
+                    }
+                    router.wait_for_failure(&server).await
+                }
+                Trigger::Never => pending().await,
+            }
+            Box::pin(router.connect(excluded)).await
+        })
+    }
+
+    fn record_copy(&mut self, server: &Arc<Server>) -> Step {
+        self.has_sent_repeat |= self.next_attempt == Attempt::Repeat;
+        if self.next_attempt == Attempt::First {
+            self.next_attempt = Attempt::Repeat;
+        }
+        self.open_servers.push(server.clone());
+        self.tried_servers.push(server.clone());
+        let may_hedge = self.key.is_some() || !self.safety.may_commit;
+        Step::Send(
+            match may_hedge && self.open_servers.len() < MAX_OPEN_COPY_COUNT {
+                true => Trigger::FailureOf(server.clone(), Duration::ZERO),
+                false => Trigger::Never,
+            },
+        )
+    }
+
+    /// Continues after no untried server has accepted a connection.
+    fn end_round(&mut self, error: Option<Error>) -> Step {
+        let has_reached_server = !self.tried_servers.is_empty();
+        match error {
+            Some(error)
+                if !has_reached_server
+                    && self.open_servers.is_empty()
+                    && !self.is_commit_in_doubt() =>
+            {
+                Step::Finish(Err(Failure::not_run(error)))
+            }
+            _ => self.start_round(),
+        }
+    }
+
+    fn start_round(&mut self) -> Step {
+        let delay = (MIN_ROUND_DELAY * (1 << self.round_count.min(8))).min(MAX_ROUND_DELAY);
+        self.round_count += 1;
+        let delay = delay.mul_f64(0.5 + fastrand::f64() / 2.0);
+        let step = self.restart_after(delay);
+        (self.open_servers.last()).map_or(step, |server| {
+            Step::Send(Trigger::FailureOf(server.clone(), delay))
+        })
+    }
+
+    fn restart_after(&mut self, delay: Duration) -> Step {
+        self.tried_servers.clone_from(&self.open_servers);
+        Step::Send(Trigger::Delay(delay))
+    }
+
+    fn handle_result(
+        &mut self,
+        result: Result<Reply, Failure>,
+        server: &Arc<Server>,
+        attempt: Attempt,
+    ) -> Step {
+        let is_latest =
+            (self.tried_servers.last()).is_some_and(|latest| Arc::ptr_eq(latest, server));
+        self.open_servers.retain(|open| !Arc::ptr_eq(open, server));
+        let needs_confirmation = attempt == Attempt::First
+            && self.has_sent_repeat
+            && self.safety.may_commit
+            && !self.safety.is_in_transaction;
+        let failure = match result {
+            // The first copy may have failed a constraint, and a repeat may still commit on a later owner.
+            Ok(_) if needs_confirmation => {
+                self.may_have_run = true;
+                return self.restart_after(Duration::ZERO);
+            }
+            Ok(reply) => return Step::Finish(Ok(reply)),
+            Err(failure) => failure,
+        };
+        self.may_have_run |= failure.may_have_run;
+        if self.key.is_some() && matches!(failure.error.code(), "STREAM_EXPIRED" | "NOT_APPLIED") {
+            // These hold for all copies.
+            self.may_have_run = false;
+            self.open_servers.clear();
+            return Step::Finish(Err(failure));
+        }
+        if !is_latest && !self.open_servers.is_empty() {
+            return Step::Continue;
+        }
+        self.renew_unused_key();
+        let step = match failure.remedy {
+            Some(remedy) => self.apply_remedy(remedy),
+            None if failure.is_server_fault() => self.retry_after_fault(),
+            None => None,
+        };
+        match step {
+            Some(step) => step,
+            // An open copy can still tell what has happened.
+            None if self.safety.may_commit && !self.open_servers.is_empty() => {
+                Step::Send(Trigger::Never)
+            }
+            None => Step::Finish(Err(failure)),
+        }
+    }
+
+    /// While no copy can have run, the next one is the first of a new key.
+    fn renew_unused_key(&mut self) {
+        if self.is_known_not_run() && self.runtime.is_some() {
+            self.key = self.router.tenant.create_key();
+            (self.next_attempt, self.has_sent_repeat) = (Attempt::First, false);
+        }
+    }
+
+    fn retry_after_fault(&mut self) -> Option<Step> {
+        self.failure_count += 1;
+        let Safety {
+            may_commit,
+            is_in_transaction,
+            ..
+        } = self.safety;
+        let is_safe =
+            self.key.is_some() || !may_commit || is_in_transaction || self.is_known_not_run();
+        let has_untried_server = self.router.select_target(&self.tried_servers).is_some();
+        // With one URL, a lost response is worth a second copy: a load balancer sends it elsewhere.
+        let has_attempt = self.failure_count < MAX_FAILURE_COUNT
+            && (has_untried_server || (self.may_have_run && self.round_count == 0));
+        let is_due = is_safe && has_attempt || self.is_commit_in_doubt();
+        is_due.then(|| match has_untried_server {
+            true => Step::Send(Trigger::Delay(Duration::ZERO)),
+            false => self.start_round(),
+        })
+    }
+
+    fn apply_remedy(&mut self, remedy: Remedy) -> Option<Step> {
+        self.remedy_count += 1;
+        let (has_attempt, is_in_doubt) = (
+            self.remedy_count <= MAX_REMEDY_COUNT,
+            self.is_commit_in_doubt(),
+        );
+        let delay = match remedy {
+            Remedy::Wait(delay) => {
+                let delay = delay
+                    .min(self.router.config.timeout)
+                    .mul_f64(1.0 + fastrand::f64() / 2.0);
+                let is_due = Instant::now() + delay < self.deadline
+                    && (is_in_doubt || has_attempt && self.router.servers.pay_for_retry());
+                is_due.then_some(delay.max(MIN_ROUND_DELAY))?
+            }
+            _ if !has_attempt => return None,
+            Remedy::DiscardRoute => {
+                self.router.tenant.discard_route();
+                Duration::ZERO
+            }
+            // Another server may know keys, or the tenant may move to one that does.
+            Remedy::OmitKey if is_in_doubt || self.next_attempt == Attempt::Settle => {
+                return Some(Step::Send(Trigger::Delay(Duration::ZERO)));
+            }
+            Remedy::OmitKey => {
+                self.router.tenant.suspend_keys();
+                (self.key, self.runtime) = (None, None);
+                Duration::ZERO
+            }
+            // `renew_unused_key` has replaced the key if that is safe.
+            Remedy::ReplaceKey => {
+                (self.next_attempt == Attempt::First).then_some(Duration::ZERO)?
+            }
+        };
+        Some(self.restart_after(delay))
+    }
+}
+
+impl Drop for Delivery<'_> {
+    fn drop(&mut self) {
+        if !self.is_known_not_run()
+            && let (Some(runtime), Some(key)) = (&self.runtime, self.key.take())
+        {
+            let (body, may_commit) = (self.body.clone(), self.safety.may_commit);
+            (self.router).abandon_request(runtime, self.request, body, key, may_commit);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Finds a socket for one copy of a request, and sends that copy.
+
+use std::error::Error as _;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use http_body_util::Full;
+use hyper::Method;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue};
+use pagefill_hrana::route::ROUTE_HEADER;
+use pagefill_hrana::{CLIENT_HEADER, TIMEOUT_HEADER};
+use tokio::time::Instant;
+
+use super::Router;
+use super::key::{Attempt, Key};
+use super::server::Server;
+use super::tenant::Target;
+use crate::Error;
+use crate::codec::{Failure, Reply, decode_response};
+use crate::request::{Request, RequestKind};
+use crate::tls::is_tls_error;
+use crate::transport::Socket;
+
+const MAX_CONCURRENT_CONNECT_COUNT: usize = 16;
+
+pub(super) type Connected = (Target, Box<dyn Socket>);
+
+async fn connect_target(target: Target) -> Result<Connected, Error> {
+    match target.server.connect().await {
+        Ok(socket) => Ok((target, socket)),
+        Err(error) => {
+            let code = if is_tls_error(&error) {
+                "TLS_FAILED"
+            } else {
+                "UNAVAILABLE"
+            };
+            Err(Error::new(
+                code,
+                format!("cannot connect to {}: {error}", target.server.origin),
+            ))
+        }
+    }
+}
+
+impl Router {
+    /// Connects to the best target that is not in `excluded`, and also to the next whenever the latest
+    /// has failed. The first socket wins. The error is `None` if there was no target.
+    pub(super) async fn connect(
+        &self,
+        mut excluded: Vec<Arc<Server>>,
+    ) -> Result<Connected, Option<Error>> {
+        let (mut connects, mut last_error) = (FuturesUnordered::new(), None);
+        loop {
+            let has_room = connects.len() < MAX_CONCURRENT_CONNECT_COUNT;
+            let target = has_room.then(|| self.select_target(&excluded)).flatten();
+            let server = target.as_ref().map(|target| target.server.clone());
+            connects.extend(target.map(connect_target));
+            excluded.extend(server.clone());
+            let wait_for_failure = async {
+                match &server {
+                    Some(server) => self.wait_for_failure(server).await,
+                    None => std::future::pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                result = connects.next() => match result {
+                    Some(Ok(connected)) => return Ok(connected),
+                    Some(Err(error)) => last_error = Some(error),
+                    None => return Err(last_error),
+                },
+                () = wait_for_failure => {}
+            }
+        }
+    }
+
+    pub(super) fn build_http_request(
+        &self,
+        Target { endpoint, .. }: &Target,
+        (kind, body): (RequestKind, Bytes),
+        key: Option<(&Key, Attempt)>,
+        deadline: Instant,
+    ) -> hyper::Request<Full<Bytes>> {
+        let (method, path) = match kind {
+            RequestKind::Pipeline if key.is_some() => (Method::POST, &endpoint.keyed_path),
+            RequestKind::Pipeline => (Method::POST, &endpoint.pipeline_path),
+            RequestKind::Cursor => (Method::POST, &endpoint.cursor_path),
+            RequestKind::Heartbeat => (Method::POST, &endpoint.heartbeat_path),
+            RequestKind::Dump => (Method::GET, &endpoint.dump_path),
+        };
+        let mut request = hyper::Request::new(Full::new(body));
+        (*request.method_mut(), *request.uri_mut()) = (method, path.clone());
+        let (headers, timeout) = (request.headers_mut(), deadline - Instant::now());
+        headers.reserve(8);
+        headers.insert(HOST, endpoint.host_header.clone());
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        headers.insert(ROUTE_HEADER, self.tenant.get_route_header());
+        // Rounded up, so that the server does not give up before the client.
+        headers.insert(TIMEOUT_HEADER, (timeout.as_millis() as u64 + 1).into());
+        if let Some(name) = &self.config.client_name {
+            headers.insert(CLIENT_HEADER, name.clone());
+        }
+        if let Some(authorization) = &self.config.authorization {
+            headers.insert(AUTHORIZATION, authorization.clone());
+        }
+        if let Some((key, attempt)) = key {
+            key.add_headers(headers, attempt);
+        }
+        request
+    }
+
+    pub(super) async fn exchange(
+        &self,
+        (Target { server, .. }, socket): Connected,
+        http_request: hyper::Request<Full<Bytes>>,
+        request: &Request,
+        has_key: bool,
+    ) -> Result<Reply, Failure> {
+        let response = server
+            .send_request(socket, http_request)
+            .await
+            .map_err(|error| {
+                let (origin, cause) = (&server.origin, error.source().unwrap_or(&error));
+                let message = format!("no response from {origin}: {cause}");
+                Failure::possibly_run(Error::new("UNAVAILABLE", message))
+            })?;
+        (self.tenant).learn_from_response(response.headers(), &self.servers, &self.config);
+        let result = decode_response(request, &response, has_key);
+        // A server that names the tenant's route is not itself the cause.
+        if result.as_ref().is_err_and(Failure::is_server_fault) && self.get_route_tag().is_none() {
+            server.record_failure();
+        }
+        result
+    }
+}

@@ -1,0 +1,96 @@
+//! Idempotency keys, under which any number of copies of a request take effect once.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use hyper::HeaderMap;
+use hyper::header::HeaderValue;
+
+use super::heartbeat::{HEARTBEAT_TIMEOUT, can_send_heartbeats};
+
+const KEY_HEADER: &str = "idempotency-key";
+const ATTEMPT_HEADER: &str = "pagefill-attempt";
+const TIME_HEADER: &str = "pagefill-time";
+const POSITION_HEADER: &str = "pagefill-position";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Attempt {
+    First,
+    Repeat,
+    /// Never runs the request, and keeps any other copy from running.
+    Settle,
+}
+
+#[derive(Clone)]
+pub(super) struct Key {
+    text: HeaderValue,
+    /// The time and the position before which no copy can have committed. An application's own key
+    /// has none: servers keep it for longer, and any read settles it.
+    bounds: Option<String>,
+}
+
+impl Key {
+    pub fn from_application(text: HeaderValue) -> Self {
+        Self { text, bounds: None }
+    }
+
+    pub fn is_from_application(&self) -> bool {
+        self.bounds.is_none()
+    }
+
+    pub fn add_headers(&self, headers: &mut HeaderMap, attempt: Attempt) {
+        headers.insert(KEY_HEADER, self.text.clone());
+        if let Some(bounds) = &self.bounds {
+            let word = match attempt {
+                Attempt::First => "first",
+                Attempt::Repeat => "repeat",
+                Attempt::Settle => "settle",
+            };
+            let value = HeaderValue::try_from([word, bounds].concat());
+            headers.insert(ATTEMPT_HEADER, value.expect("each part is a header value"));
+        }
+    }
+}
+
+/// The store's clock and the tenant's log, as of the latest response.
+#[derive(Clone, Default)]
+pub(super) struct KeyClock {
+    offset_ms: i64,
+    /// An epoch and a txid.
+    position: Option<(u64, u64)>,
+}
+
+fn get_unix_time_ms() -> i64 {
+    (SystemTime::now().duration_since(UNIX_EPOCH)).map_or(0, |time| time.as_millis() as i64)
+}
+
+impl KeyClock {
+    pub fn learn_from_response(&mut self, headers: &HeaderMap) {
+        let get_text = |name| headers.get(name)?.to_str().ok();
+        if let Some(time_ms) = get_text(TIME_HEADER).and_then(|text| text.parse::<i64>().ok()) {
+            self.offset_ms = time_ms.saturating_sub(get_unix_time_ms());
+            let position = get_text(POSITION_HEADER).and_then(|text| text.split_once('.'));
+            self.position =
+                position.and_then(|(epoch, txid)| epoch.parse().ok().zip(txid.parse().ok()));
+        }
+    }
+
+    /// A generator in the process would give the children of a `fork` the same keys.
+    pub fn create_key(&self) -> Option<Key> {
+        let mut bytes = [0; 16];
+        getrandom::fill(&mut bytes).ok()?;
+        let time_ms = get_unix_time_ms().saturating_add(self.offset_ms);
+        let mut bounds = match self.position {
+            Some((epoch, txid)) => format!("; time={time_ms}; position={epoch}.{txid}"),
+            None => format!("; time={time_ms}"),
+        };
+        if can_send_heartbeats() {
+            bounds += &format!("; heartbeat={}", HEARTBEAT_TIMEOUT.as_millis());
+        }
+        Some(Key {
+            text: format!("{:032x}", u128::from_le_bytes(bytes))
+                .try_into()
+                .ok()?,
+            bounds: Some(bounds),
+        })
+    }
+}

@@ -1,0 +1,310 @@
+//! What a client knows about one server, for all of its tenants.
+//!
+//! A server is pinged only while a request waits for it and no other response arrives. It counts as
+//! failed once that ping is late and another member confirms the silence, so a slow statement or a
+//! busy server causes no second copy of a request. A wrong conclusion costs only time.
+
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::select_all;
+use http_body_util::Full;
+use hyper::header::HOST;
+use hyper::{HeaderMap, Request, Response};
+use pagefill_hrana::route::{CLUSTER_HEADER, PEER_ALIVE_HEADER};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::Origin;
+use crate::transport::{Socket, Transport};
+
+/// With two round trips, the wait for a response before the first ping, and then for that ping.
+const MIN_PING_DELAY: Duration = Duration::from_millis(3);
+/// The pings for one request start this far apart, and slow down as it gets older.
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// The further wait for a late ping if no member can be asked.
+const UNCONFIRMED_TIMEOUT: Duration = Duration::from_millis(25);
+/// The further wait for a late ping while members reach the server, which this client may not.
+const PARTITION_TIMEOUT: Duration = Duration::from_millis(100);
+/// While a request waits longer than this for a server that answers pings, members are asked at this
+/// interval whether it is cut off from them. It has failed once they say so several times in a row.
+const ISOLATION_INTERVAL: Duration = Duration::from_millis(75);
+const MIN_ISOLATION_REPORT_COUNT: u32 = 3;
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Both timeouts grow by twice the longest recent delay of an answered ping, up to this delay.
+const MAX_JITTER: Duration = Duration::from_secs(1);
+const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
+/// After a seed has failed, requests prefer other seeds for this long.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+/// The time between the pings of a member that has failed, or that has never been reached.
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The members that can be asked about a server, and its id.
+pub(super) struct Observers {
+    pub member_id: u64,
+    pub servers: Vec<Arc<Server>>,
+}
+
+impl Observers {
+    /// Returns whether the server has left a ping of `observer` unanswered.
+    async fn ask_observer(&self, observer: &Server) -> bool {
+        let headers = observer
+            .send_ping(&format!("/ping?peer={:x}", self.member_id))
+            .await;
+        headers.is_some_and(|headers| {
+            headers
+                .get(PEER_ALIVE_HEADER)
+                .is_some_and(|value| value == "false")
+        })
+    }
+}
+
+#[derive(Default)]
+struct Health {
+    /// From the last ping, which carries no token.
+    cluster_id: Option<u64>,
+    failed_at: Option<Instant>,
+    responded_at: Option<Instant>,
+    round_trip: Option<Duration>,
+    longest_ping: Option<(Duration, Instant)>,
+    ping_started_at: Option<Instant>,
+    isolation_checked_at: Option<Instant>,
+    isolation_report_count: u32,
+    /// Whether the server is alive, once the ping in flight has shown it.
+    ping_verdict: Option<watch::Receiver<Option<bool>>>,
+}
+
+impl Health {
+    fn get_jitter(&self) -> Duration {
+        self.longest_ping.map_or(Duration::ZERO, |(delay, time)| {
+            delay.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))
+        })
+    }
+
+    /// Follows the shortest samples, as one stall says nothing about the network.
+    fn record_round_trip(&mut self, sample: Duration) {
+        let limit =
+            (self.round_trip).map_or(MAX_JITTER, |last| last + last / 8 + MIN_PING_DELAY / 8);
+        self.round_trip = Some(sample.min(limit));
+    }
+}
+
+pub(super) struct Server {
+    pub origin: Arc<Origin>,
+    transport: Arc<Transport>,
+    health: Mutex<Health>,
+}
+
+impl Server {
+    pub fn new(origin: Origin, transport: Arc<Transport>) -> Self {
+        Self {
+            origin: origin.into(),
+            transport,
+            health: Mutex::default(),
+        }
+    }
+
+    fn lock_health(&self) -> std::sync::MutexGuard<'_, Health> {
+        self.health.lock().unwrap()
+    }
+
+    pub fn take_idle_socket(&self) -> Option<Box<dyn Socket>> {
+        self.transport.take_idle_socket(&self.origin)
+    }
+
+    pub async fn connect(&self) -> io::Result<Box<dyn Socket>> {
+        if let Some(socket) = self.take_idle_socket() {
+            return Ok(socket);
+        }
+        let record_round_trip = |sample| self.lock_health().record_round_trip(sample);
+        let result = Box::pin(self.transport.connect(&self.origin, record_round_trip)).await;
+        result.inspect_err(|_| self.record_failure())
+    }
+
+    pub async fn send_request(
+        &self,
+        socket: Box<dyn Socket>,
+        request: Request<Full<Bytes>>,
+    ) -> hyper::Result<Response<Bytes>> {
+        let result = (self.transport.send_request(&self.origin, socket, request)).await;
+        match &result {
+            Ok(response) if !response.status().is_server_error() => {
+                let mut health = self.lock_health();
+                (health.responded_at, health.failed_at) = (Some(Instant::now()), None);
+            }
+            Ok(_) => {}
+            Err(_) => self.record_failure(),
+        }
+        result
+    }
+
+    pub fn record_failure(&self) {
+        self.lock_health().failed_at = Some(Instant::now());
+    }
+
+    /// Returns the time of a failure that no response has followed.
+    pub fn get_failure_time(&self) -> Option<Instant> {
+        self.lock_health().failed_at
+    }
+
+    pub fn is_avoided(&self) -> bool {
+        (self.get_failure_time()).is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
+    }
+
+    /// Returns whether the server has shown that it belongs to `cluster_id`. An advertised address
+    /// can be unreachable, or be that of another machine in the client's network.
+    pub fn is_member_of(&self, cluster_id: u64) -> bool {
+        self.lock_health().cluster_id == Some(cluster_id)
+    }
+
+    /// Pings a member that requests pass over, unless that was done recently.
+    pub fn start_recovery(self: &Arc<Self>) {
+        let health = self.lock_health();
+        let interval = (health.responded_at).map_or(DISCOVERY_INTERVAL, |_| RECOVERY_INTERVAL);
+        let is_due = (health.ping_started_at).is_none_or(|time| time.elapsed() >= interval);
+        drop(health);
+        if is_due && tokio::runtime::Handle::try_current().is_ok() {
+            self.start_ping(None);
+        }
+    }
+
+    fn get_ping_delay(&self) -> Duration {
+        MIN_PING_DELAY + 2 * self.lock_health().round_trip.unwrap_or_default()
+    }
+
+    /// Returns once the server has failed, for a caller that has just begun to wait for it.
+    pub async fn wait_for_failure(
+        self: &Arc<Self>,
+        find_observers: impl Fn() -> Option<Observers>,
+    ) {
+        let (started_at, mut delay) = (Instant::now(), self.get_ping_delay());
+        loop {
+            let slept_at = Instant::now();
+            sleep(delay).await;
+            if started_at.elapsed() > ISOLATION_INTERVAL && self.check_isolation(&find_observers) {
+                return self.record_failure();
+            }
+            let has_responded = self.lock_health().responded_at > Some(slept_at + delay / 2);
+            if !has_responded {
+                let mut verdict = self.start_ping(find_observers());
+                if (verdict.wait_for(Option::is_some).await)
+                    .is_ok_and(|is_alive| *is_alive == Some(false))
+                {
+                    return;
+                }
+            }
+            delay = (started_at.elapsed() / 4).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL);
+        }
+    }
+
+    /// Returns whether members cannot reach the server, and asks them again if that is due.
+    fn check_isolation(self: &Arc<Self>, find_observers: impl Fn() -> Option<Observers>) -> bool {
+        let mut health = self.lock_health();
+        let age = (health.isolation_checked_at).map_or(Duration::MAX, |time| time.elapsed());
+        if age > 4 * ISOLATION_INTERVAL {
+            health.isolation_report_count = 0;
+        }
+        let is_isolated = health.isolation_report_count >= MIN_ISOLATION_REPORT_COUNT;
+        if age > ISOLATION_INTERVAL {
+            health.isolation_checked_at = Some(Instant::now());
+            drop(health);
+            if let Some((observers, server)) = find_observers().zip(Some(self.clone())) {
+                tokio::spawn(timeout(PING_TIMEOUT, async move {
+                    let is_silent = observers.ask_observer(&observers.servers[0]).await;
+                    let count = &mut server.lock_health().isolation_report_count;
+                    *count = if is_silent {
+                        count.saturating_add(1)
+                    } else {
+                        0
+                    };
+                }));
+            }
+        }
+        is_isolated
+    }
+
+    /// Starts a ping, unless one is in flight.
+    fn start_ping(self: &Arc<Self>, observers: Option<Observers>) -> watch::Receiver<Option<bool>> {
+        let mut health = self.lock_health();
+        if let Some(verdict) =
+            (health.ping_verdict.as_ref()).filter(|verdict| verdict.has_changed().is_ok())
+        {
+            return verdict.clone();
+        }
+        let (sender, verdict) = watch::channel(None);
+        (health.ping_verdict, health.ping_started_at) =
+            (Some(verdict.clone()), Some(Instant::now()));
+        drop(health);
+        tokio::spawn(self.clone().run_ping(observers, sender));
+        verdict
+    }
+
+    async fn run_ping(
+        self: Arc<Self>,
+        observers: Option<Observers>,
+        verdict: watch::Sender<Option<bool>>,
+    ) {
+        let (started_at, mut ping) = (Instant::now(), pin!(self.send_ping("/ping")));
+        let headers = tokio::select! {
+            biased;
+            headers = &mut ping => headers,
+            () = self.confirm_silence(observers) => {
+                self.record_failure();
+                verdict.send_replace(Some(false));
+                // A late answer ends the failure at once.
+                timeout(PING_TIMEOUT, ping).await.ok().flatten()
+            }
+        };
+        if let Some(headers) = &headers {
+            let (mut health, delay) = (self.lock_health(), started_at.elapsed().min(MAX_JITTER));
+            let cluster_id = headers.get(CLUSTER_HEADER).and_then(|id| id.to_str().ok());
+            health.cluster_id = cluster_id.and_then(|id| u64::from_str_radix(id, 16).ok());
+            health.record_round_trip(delay);
+            if delay > health.get_jitter() {
+                health.longest_ping = Some((delay, Instant::now()));
+            }
+        }
+        verdict.send_replace(Some(headers.is_some()));
+    }
+
+    async fn send_ping(&self, path: &str) -> Option<HeaderMap> {
+        let request = Request::get(path).header(HOST, self.origin.to_string());
+        let (request, socket) = (
+            request.body(Full::default()).ok()?,
+            self.connect().await.ok()?,
+        );
+        Some(
+            self.send_request(socket, request)
+                .await
+                .ok()?
+                .into_parts()
+                .0
+                .headers,
+        )
+    }
+
+    /// Returns once a ping that has just started is late enough to mean a failure.
+    ///
+    /// Each wait starts when the last has ended, so a pause of this process shortens only one.
+    async fn confirm_silence(&self, observers: Option<Observers>) {
+        sleep(self.get_ping_delay()).await;
+        let jitter = self.lock_health().get_jitter();
+        let margin = 2 * jitter + self.get_ping_delay();
+        let Some(observers) = observers else {
+            return sleep(UNCONFIRMED_TIMEOUT + margin).await;
+        };
+        let ask = async |observer: &Arc<Self>| {
+            while !observers.ask_observer(observer).await {
+                sleep(MIN_PING_INTERVAL).await;
+            }
+        };
+        let questions =
+            select_all((observers.servers.iter()).map(|observer| Box::pin(ask(observer))));
+        _ = timeout(PARTITION_TIMEOUT + margin, questions).await;
+    }
+}

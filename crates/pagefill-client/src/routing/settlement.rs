@@ -1,0 +1,87 @@
+//! Decides keyed requests that their callers have stopped waiting for.
+//!
+//! A read does not settle a keyed request, so a late copy could commit after the application has
+//! looked for its effect. Every later request of the client to that tenant waits for the settlement.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+use super::Router;
+use super::delivery::Delivery;
+use super::key::Key;
+use crate::codec::{Failure, Remedy};
+use crate::request::Request;
+use crate::{Config, ErrorKind};
+
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct UnsettledRequest {
+    /// Has the token of the original request.
+    config: Config,
+    request: Request,
+    body: Bytes,
+    key: Key,
+}
+
+impl Router {
+    /// Settles the request in the background, which also releases its stream's write lock.
+    pub(super) fn abandon_request(
+        &self,
+        runtime: &Handle,
+        request: &Request,
+        body: Bytes,
+        key: Key,
+        may_commit: bool,
+    ) {
+        let unsettled = Arc::new(UnsettledRequest {
+            config: self.config.clone(),
+            request: request.clone(),
+            body,
+            key,
+        });
+        if may_commit {
+            (self.tenant.lock_state().unsettled_requests).push(unsettled.clone());
+        }
+        let (router, deadline) = (self.clone(), Instant::now() + BACKGROUND_TIMEOUT);
+        runtime.spawn(async move { router.settle_request(&unsettled, deadline).await.is_ok() });
+    }
+
+    pub(super) async fn settle_abandoned_requests(&self, deadline: Instant) -> Result<(), Failure> {
+        let requests = self.tenant.lock_state().unsettled_requests.clone();
+        for unsettled in requests {
+            Box::pin(self.settle_request(&unsettled, deadline)).await?;
+        }
+        Ok(())
+    }
+
+    async fn settle_request(
+        &self,
+        unsettled: &Arc<UnsettledRequest>,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let router = Self {
+            config: unsettled.config.clone(),
+            ..self.clone()
+        };
+        let (body, key) = (unsettled.body.clone(), unsettled.key.clone());
+        let delivery =
+            Delivery::create_settlement(&router, &unsettled.request, body, key, deadline);
+        match delivery.run().await {
+            // After any other error, as for an expired token or key, no later attempt can succeed.
+            Err(Failure { error, remedy, .. })
+                if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Timeout)
+                    && !matches!(remedy, Some(Remedy::OmitKey | Remedy::ReplaceKey)) =>
+            {
+                return Err(Failure::not_run(error));
+            }
+            _ => {}
+        }
+        let mut state = self.tenant.lock_state();
+        (state.unsettled_requests).retain(|other| !Arc::ptr_eq(other, unsettled));
+        Ok(())
+    }
+}

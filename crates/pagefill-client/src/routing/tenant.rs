@@ -1,0 +1,188 @@
+//! What a client's connections to one tenant share: its route, its clock and its unsettled requests.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use hyper::HeaderMap;
+use hyper::header::HeaderValue;
+use pagefill_hrana::route::{NO_ROUTE, ROUTE_HEADER, Route, RouteTag};
+use tokio::time::Instant;
+
+use super::key::{Key, KeyClock};
+use super::server::{Observers, Server};
+use super::settlement::UnsettledRequest;
+use super::{Router, Servers};
+use crate::Config;
+use crate::config::Endpoint;
+
+/// After a server has not known the keyed endpoint, requests omit their keys for this long.
+const KEY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A way to send a request.
+#[derive(Clone)]
+pub(super) struct Target {
+    pub endpoint: Arc<Endpoint>,
+    pub server: Arc<Server>,
+}
+
+struct Member {
+    id: u64,
+    target: Target,
+    is_seed: bool,
+}
+
+impl Member {
+    /// Returns whether the member may get a token.
+    fn is_trusted(&self, tag: RouteTag) -> bool {
+        self.is_seed || self.target.server.is_member_of(tag.cluster_id)
+    }
+}
+
+struct KnownRoute {
+    tag: RouteTag,
+    tag_header: HeaderValue,
+    /// The owner is first.
+    members: Vec<Member>,
+}
+
+#[derive(Default)]
+pub(super) struct TenantState {
+    route: Option<Arc<KnownRoute>>,
+    clock: KeyClock,
+    keys_refused_at: Option<Instant>,
+    pub unsettled_requests: Vec<Arc<UnsettledRequest>>,
+}
+
+#[derive(Default)]
+pub(super) struct Tenant(Mutex<TenantState>);
+
+impl Tenant {
+    pub fn lock_state(&self) -> MutexGuard<'_, TenantState> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn get_route_header(&self) -> HeaderValue {
+        (self.lock_state().route.as_ref()).map_or(HeaderValue::from_static(NO_ROUTE), |route| {
+            route.tag_header.clone()
+        })
+    }
+
+    pub fn discard_route(&self) {
+        self.lock_state().route = None;
+    }
+
+    /// Returns false while the tenant's servers are believed to predate keys.
+    pub fn has_keys(&self) -> bool {
+        (self.lock_state().keys_refused_at).is_none_or(|time| time.elapsed() >= KEY_RETRY_INTERVAL)
+    }
+
+    pub fn create_key(&self) -> Option<Key> {
+        let clock = self.has_keys().then(|| self.lock_state().clock.clone())?;
+        clock.create_key()
+    }
+
+    pub fn suspend_keys(&self) {
+        self.lock_state().keys_refused_at = Some(Instant::now());
+    }
+
+    /// The latest response decides, as its server has just heard from the tenant's owner.
+    pub fn learn_from_response(&self, headers: &HeaderMap, servers: &Servers, config: &Config) {
+        self.lock_state().clock.learn_from_response(headers);
+        let text = headers
+            .get(ROUTE_HEADER)
+            .and_then(|text| text.to_str().ok());
+        let Some(Route { tag, members }) = text.and_then(Route::parse) else {
+            return;
+        };
+        let members = members.into_iter().filter_map(|member| {
+            let endpoint = Endpoint::parse_member(&member.url, &config.seeds)?;
+            let seed = (config.seeds.iter()).find(|seed| seed.origin == endpoint.origin);
+            let endpoint = seed
+                .cloned()
+                .or_else(|| (!config.uses_seeds_only).then(|| endpoint.into()))?;
+            Some(Member {
+                id: member.id,
+                target: servers.create_target(endpoint),
+                is_seed: seed.is_some(),
+            })
+        });
+        let members: Vec<_> = members.collect();
+        for member in members.iter().filter(|member| !member.is_trusted(tag)) {
+            member.target.server.start_recovery();
+        }
+        let tag_header = HeaderValue::try_from(tag.to_string()).expect("a tag is ASCII");
+        self.lock_state().route = Some(Arc::new(KnownRoute {
+            tag,
+            tag_header,
+            members,
+        }));
+    }
+}
+
+impl Router {
+    fn get_route(&self) -> Option<Arc<KnownRoute>> {
+        self.tenant.lock_state().route.clone()
+    }
+
+    /// Changes whenever the client learns of another owner or epoch.
+    pub fn get_route_tag(&self) -> Option<RouteTag> {
+        Some(self.tenant.lock_state().route.as_ref()?.tag)
+    }
+
+    /// Returns the first of the owner, the standby, the witness and the seeds that is not in
+    /// `excluded`. If all have failed, returns the one that failed first.
+    pub(super) fn select_target(&self, excluded: &[Arc<Server>]) -> Option<Target> {
+        let is_included =
+            |target: &Target| !(excluded.iter()).any(|server| Arc::ptr_eq(server, &target.server));
+        let mut failed_targets = Vec::new();
+        if let Some(route) = self.get_route() {
+            for member in route
+                .members
+                .iter()
+                .filter(|member| is_included(&member.target))
+            {
+                let (target, is_trusted) = (&member.target, member.is_trusted(route.tag));
+                if is_trusted && target.server.get_failure_time().is_none() {
+                    return Some(target.clone());
+                }
+                target.server.start_recovery();
+                failed_targets.extend(is_trusted.then(|| target.clone()));
+            }
+        }
+        let (earlier_seeds, later_seeds) = self.config.seeds.split_at(self.first_seed_index);
+        let seeds = (later_seeds.iter().chain(earlier_seeds))
+            .map(|seed| self.servers.create_target(seed.clone()));
+        for target in seeds.filter(is_included) {
+            if !target.server.is_avoided() {
+                return Some(target);
+            }
+            failed_targets.push(target);
+        }
+        (failed_targets.into_iter()).min_by_key(|target| target.server.get_failure_time())
+    }
+
+    /// Returns once `server` has failed. It never does while a request has nowhere else to go.
+    pub(super) async fn wait_for_failure(&self, server: &Arc<Server>) {
+        let is_other = |member: &Member| !Arc::ptr_eq(&member.target.server, server);
+        let is_observer = |member: &Member, tag| is_other(member) && member.is_trusted(tag);
+        let has_alternative = self.config.seeds.len() > 1
+            || self.config.seeds[0].origin != *server.origin
+            || (self.get_route()).is_some_and(|route| route.members.iter().any(is_other));
+        if !has_alternative {
+            return std::future::pending().await;
+        }
+        let find_observers = || {
+            let route = self.get_route()?;
+            let member_id = route.members.iter().find(|member| !is_other(member))?.id;
+            let observers = route
+                .members
+                .iter()
+                .filter(|member| is_observer(member, route.tag));
+            let servers: Vec<_> = observers
+                .map(|member| member.target.server.clone())
+                .collect();
+            (!servers.is_empty()).then_some(Observers { member_id, servers })
+        };
+        server.wait_for_failure(find_observers).await
+    }
+}

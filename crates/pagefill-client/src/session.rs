@@ -1,0 +1,395 @@
+//! One Hrana stream that outlives its servers: a new stream gets its settings, and replays its transaction.
+//!
+//! Invariants:
+//!
+//! - A baton denotes the stream as of the response that returned it. One that has a transaction is
+//!   valid for a single request.
+//! - A transaction is replayed only if no copy of its last request can have committed, and only while
+//!   the application has seen a response to each earlier one.
+
+use hyper::header::HeaderValue;
+use pagefill_hrana::StreamRequest;
+use tokio::time::Instant;
+
+use crate::codec::{Failure, Reply};
+use crate::connection_state::{ConnectionState, TRANSIENT_SETTING};
+use crate::effects::{Effects, TransactionFacts};
+use crate::request::{BatonInspector, Payload, Request};
+use crate::routing::{Heartbeats, Router, Safety};
+use crate::transcript::Transcript;
+use crate::{Error, Result};
+
+/// How often one request may find its stream expired, and continue on a new one.
+const MAX_RESTART_COUNT: usize = 3;
+const CLOSE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// A request that [`Session::prepare_request`] has checked and encoded.
+pub(crate) struct PreparedRequest {
+    request: Request,
+    next_state: ConnectionState,
+    pub application_key: Option<HeaderValue>,
+}
+
+struct OpenTransaction {
+    baton: String,
+    facts: TransactionFacts,
+    /// The stream's state as of the transaction's last response.
+    state: ConnectionState,
+    transcript: Option<Transcript>,
+    _heartbeats: Option<Heartbeats>,
+}
+
+pub(crate) struct Session {
+    pub router: Router,
+    /// The last baton that had no transaction. Without other state, it only holds the counters and
+    /// is valid for ever.
+    baton: Option<String>,
+    /// The state that `baton` stands for.
+    state: ConnectionState,
+    /// Whether the stream of `baton` may lack `state`.
+    needs_restoration: bool,
+    transaction: Option<OpenTransaction>,
+    may_have_written: bool,
+    /// Whether a stream that had written has expired on a server that cannot pass its counters on.
+    has_lost_counters: bool,
+    /// A `PRAGMA auto_vacuum` that may wait for a `VACUUM`. It cannot be read back, and so not restored.
+    has_pending_auto_vacuum: bool,
+    has_lost_auto_vacuum: bool,
+    /// Whether a [`TRANSIENT_SETTING`] may wait for the next transaction, whose replay would lack it.
+    has_transient_setting: bool,
+}
+
+impl Session {
+    /// `baton` must have no other state than counters.
+    pub fn new(router: Router, baton: Option<String>) -> Self {
+        Self {
+            router,
+            baton,
+            state: ConnectionState::default(),
+            needs_restoration: false,
+            transaction: None,
+            may_have_written: false,
+            has_lost_counters: false,
+            has_pending_auto_vacuum: false,
+            has_lost_auto_vacuum: false,
+            has_transient_setting: false,
+        }
+    }
+
+    /// Returns a session with the same settings that shares no state on the server with this one.
+    pub fn duplicate(&self, router: Router) -> Self {
+        Self {
+            has_lost_counters: self.may_have_written || self.has_lost_counters,
+            has_lost_auto_vacuum: self.has_pending_auto_vacuum,
+            state: self.get_state().clone(),
+            needs_restoration: true,
+            ..Self::new(router, None)
+        }
+    }
+
+    pub fn get_state(&self) -> &ConnectionState {
+        (self.transaction.as_ref()).map_or(&self.state, |transaction| &transaction.state)
+    }
+
+    /// Returns the facts of the transaction that may be open on the server.
+    pub fn get_facts(&self) -> Option<TransactionFacts> {
+        Some(self.transaction.as_ref()?.facts)
+    }
+
+    /// Returns whether a new stream can continue this one, or none is needed.
+    pub fn is_usable(&self) -> bool {
+        !self.needs_restoration || self.get_state().create_restoration().is_ok()
+    }
+
+    /// Returns the baton of a stream outside a transaction that has state on a server.
+    pub fn get_stateful_baton(&self) -> Option<&str> {
+        self.baton.as_deref().filter(|_| !self.state.is_empty())
+    }
+
+    /// Forgets the transaction, and returns its baton. The stream counts as lost until [`Self::resume`].
+    pub fn abandon_transaction(&mut self) -> Option<String> {
+        let OpenTransaction { baton, state, .. } = self.transaction.take()?;
+        (self.state, self.needs_restoration) = (state, true);
+        Some(baton)
+    }
+
+    /// Continues with the baton that the rollback of an abandoned transaction has returned.
+    pub fn resume(&mut self, baton: String) {
+        (self.baton, self.needs_restoration) = (Some(baton), false);
+    }
+
+    /// `state` is [`Self::get_state`], with the SQL that `payload` stores.
+    pub fn prepare_request(
+        &self,
+        mut payload: Payload,
+        effects: &Effects,
+        state: ConnectionState,
+        baton_inspector: Option<BatonInspector>,
+    ) -> Result<PreparedRequest> {
+        self.check_lost_state(effects)?;
+        let (next_state, mut has_probe) = (state.predict(effects), false);
+        if let Payload::Pipeline(requests) = &mut payload
+            && let Some(batch) = next_state.create_probe().filter(|_| !effects.closes_stream)
+        {
+            requests.push(StreamRequest::Batch { batch });
+            has_probe = true;
+        }
+        let mut request = Request::new(payload, baton_inspector)?;
+        request.has_probe = has_probe;
+        Ok(PreparedRequest {
+            request,
+            next_state,
+            application_key: None,
+        })
+    }
+
+    /// After a failure the transaction keeps its baton, but is never replayed.
+    pub async fn send_request(
+        &mut self,
+        prepared: PreparedRequest,
+        effects: &Effects,
+    ) -> Result<Reply, Failure> {
+        let PreparedRequest {
+            request,
+            mut next_state,
+            application_key,
+        } = prepared;
+        let deadline = Instant::now() + self.router.config.timeout;
+        let leaves_state = effects.may_leave_transaction || !next_state.is_empty();
+        let safety = Safety {
+            may_commit: effects.may_commit,
+            is_in_transaction: self.transaction.is_some(),
+            needs_key: effects.may_commit
+                || self.transaction.is_some()
+                || !self.state.is_empty()
+                || (leaves_state && !effects.closes_stream),
+            application_key,
+        };
+        let (mut reply, transcript) = match &mut self.transaction {
+            Some(transaction) => {
+                let mut transcript = transaction.transcript.take();
+                self.needs_restoration = true;
+                let reply =
+                    self.send_in_transaction(&request, effects, safety, &mut transcript, deadline);
+                (Box::pin(reply).await?, transcript)
+            }
+            None => {
+                let reply = self
+                    .send_outside_transaction(&request, effects, safety, deadline)
+                    .await?;
+                (reply, (!self.has_transient_setting).then(Transcript::new))
+            }
+        };
+        if request.has_probe
+            && let Some(Ok(result)) = reply.results.pop()
+        {
+            next_state.apply_probe(&result);
+        }
+        self.record_effects(effects, reply.is_autocommit);
+        self.transaction = match &reply.baton {
+            Some(baton) if !reply.is_autocommit => Some(OpenTransaction {
+                baton: baton.clone(),
+                _heartbeats: self.router.start_heartbeats(baton),
+                facts: effects.facts,
+                state: next_state,
+                transcript: (transcript
+                    .filter(|_| !effects.may_commit && !effects.may_end_transaction))
+                .and_then(|transcript| {
+                    transcript.append(request, &reply, self.router.get_route_tag())
+                }),
+            }),
+            baton => {
+                (self.baton, self.state) = (baton.clone(), next_state);
+                None
+            }
+        };
+        Ok(reply)
+    }
+
+    fn record_effects(&mut self, effects: &Effects, is_autocommit: bool) {
+        self.may_have_written |= effects.may_write;
+        if let Some(is_pending) = effects.leaves_auto_vacuum_pending {
+            (self.has_pending_auto_vacuum, self.has_lost_auto_vacuum) = (is_pending, false);
+        }
+        let sets_transient = (effects.setting_names.iter()).any(|name| name == TRANSIENT_SETTING);
+        self.has_transient_setting =
+            is_autocommit && (self.has_transient_setting || sets_transient);
+        self.needs_restoration = false;
+    }
+
+    async fn send_in_transaction(
+        &mut self,
+        request: &Request,
+        effects: &Effects,
+        safety: Safety,
+        transcript: &mut Option<Transcript>,
+        deadline: Instant,
+    ) -> Result<Reply, Failure> {
+        let sent_at = Instant::now();
+        loop {
+            let baton = (self.transaction.as_ref()).map(|transaction| &*transaction.baton);
+            let result = self
+                .router
+                .send_request(request, baton, safety.clone(), deadline)
+                .await;
+            let mut failure = match result {
+                Err(failure) if failure.is_stream_lost(effects) && effects.needs_transaction => {
+                    failure
+                }
+                result => return result,
+            };
+            let Some(transcript) = transcript else {
+                return Err(failure);
+            };
+            let replay_error = loop {
+                if !transcript.begin_replay(sent_at, self.router.get_route_tag()) {
+                    return Err(failure);
+                }
+                match self.replay_transaction(transcript, deadline).await {
+                    Err(error) if error.code() == "STREAM_EXPIRED" => {}
+                    result => break result.err(),
+                }
+            };
+            if let Some(cause) = replay_error {
+                let message = format!(
+                    "the transaction has lost its server and was rolled back. It could not continue on another: {}",
+                    cause.message()
+                );
+                failure.error = Error::new("STREAM_EXPIRED", message);
+                return Err(failure);
+            }
+        }
+    }
+
+    /// Runs `transcript` on a new stream, and on success gives its baton to the transaction.
+    async fn replay_transaction(
+        &mut self,
+        transcript: &Transcript,
+        deadline: Instant,
+    ) -> Result<()> {
+        let mut baton: Option<String> = None;
+        for (index, entry) in transcript.entries.iter().enumerate() {
+            let (request, is_in_transaction) = (&entry.request, baton.is_some());
+            let safety = Safety {
+                is_in_transaction,
+                needs_key: true,
+                ..Safety::default()
+            };
+            let result = match is_in_transaction {
+                true => {
+                    (self
+                        .router
+                        .send_request(request, baton.as_deref(), safety, deadline))
+                    .await
+                }
+                false => {
+                    (self.send_outside_transaction(request, &Effects::default(), safety, deadline))
+                        .await
+                }
+            };
+            let error = match result {
+                Ok(reply) => {
+                    let is_same = entry.matches(&reply);
+                    baton = reply.baton;
+                    let number = index + 1;
+                    let message = || format!("its request {number} has another result now");
+                    (!is_same).then(|| Error::new("TRANSACTION_ABORTED", message()))
+                }
+                Err(failure) => Some(failure.error),
+            };
+            self.needs_restoration = true;
+            if let Some(error) = error {
+                if let Some(baton) = baton {
+                    close_stream(&self.router, &baton).await;
+                }
+                return Err(error);
+            }
+        }
+        if let Some((transaction, baton)) = self.transaction.as_mut().zip(baton) {
+            transaction.baton = baton;
+        }
+        Ok(())
+    }
+
+    /// Sends `request` on `self.baton`, or on a new stream with the same state if that has expired.
+    async fn send_outside_transaction(
+        &mut self,
+        request: &Request,
+        effects: &Effects,
+        safety: Safety,
+        deadline: Instant,
+    ) -> Result<Reply, Failure> {
+        let mut restart_count = 0;
+        loop {
+            let attempt = async {
+                if self.needs_restoration {
+                    Box::pin(self.restore_state(deadline)).await?;
+                }
+                self.check_lost_state(effects).map_err(Failure::not_run)?;
+                let baton = self.baton.as_deref();
+                (self
+                    .router
+                    .send_request(request, baton, safety.clone(), deadline))
+                .await
+            };
+            let mut failure = match attempt.await {
+                Err(failure) if failure.is_stream_lost(effects) => failure,
+                result => return result,
+            };
+            self.baton = failure.restart_baton.take();
+            self.has_lost_counters |= self.baton.is_none() && self.may_have_written;
+            self.has_lost_auto_vacuum |= self.has_pending_auto_vacuum;
+            (self.needs_restoration, restart_count) = (true, restart_count + 1);
+            if restart_count > MAX_RESTART_COUNT {
+                return Err(failure);
+            }
+        }
+    }
+
+    fn check_lost_state(&self, effects: &Effects) -> Result<()> {
+        if self.has_lost_counters && effects.calls_counter {
+            let message = "the server has lost the connection's last_insert_rowid(), changes() and \
+                           total_changes(); open a new connection";
+            return Err(Error::new("STATE_LOST", message));
+        }
+        if self.has_lost_auto_vacuum && effects.uses_earlier_auto_vacuum {
+            let message = "the server has lost the connection's PRAGMA auto_vacuum; set it again";
+            return Err(Error::new("STATE_LOST", message));
+        }
+        Ok(())
+    }
+
+    async fn restore_state(&mut self, deadline: Instant) -> Result<(), Failure> {
+        if !self.state.is_empty() {
+            let request = self.state.create_restoration().and_then(Request::pipeline);
+            let (request, baton) = (request.map_err(Failure::not_run)?, self.baton.as_deref());
+            let result = self
+                .router
+                .send_request(&request, baton, Safety::default(), deadline)
+                .await;
+            // The application's own request has not been sent.
+            let reply = result.map_err(|failure| Failure {
+                may_have_run: false,
+                ..failure
+            })?;
+            self.baton = reply.baton;
+            for result in reply.results {
+                let errors = result.map_or_else(|error| vec![Some(error)], |ok| ok.step_errors);
+                if let Some(error) = errors.into_iter().flatten().next() {
+                    return Err(Failure::not_run(error.into()));
+                }
+            }
+        }
+        self.needs_restoration = false;
+        Ok(())
+    }
+}
+
+/// Returns whether the stream is known to be gone.
+pub(crate) async fn close_stream(router: &Router, baton: &str) -> bool {
+    let deadline = Instant::now() + router.config.timeout.min(CLOSE_TIMEOUT);
+    match (router.send_request(&Request::close(), Some(baton), Safety::default(), deadline)).await {
+        Ok(_) => true,
+        Err(failure) => failure.error.code() == "STREAM_EXPIRED",
+    }
+}

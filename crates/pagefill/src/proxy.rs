@@ -1,0 +1,117 @@
+//! `pagefill proxy`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use clap::builder::BoolishValueParser;
+use pagefill_client::{Client, Config};
+use pagefill_cluster::resolve_address;
+use pagefill_server::{AppState, Proxy, build_proxy_router};
+
+use crate::listen::TlsOptions;
+use crate::process::StopSignals;
+
+#[derive(Args)]
+pub struct ProxyArgs {
+    /// Address for SQL clients
+    #[arg(
+        long,
+        env = "PAGEFILL_LISTEN",
+        default_value = "127.0.0.1:8000",
+        value_name = "ADDR",
+        value_parser = resolve_address
+    )]
+    listen: SocketAddr,
+
+    /// Some of the cluster's servers or its load balancer, separated by commas
+    #[arg(long, env = "PAGEFILL_URL", required = true, value_delimiter = ',')]
+    url: Vec<String>,
+
+    /// Time limit of one request, including its attempts on other servers
+    #[arg(
+        long,
+        env = "PAGEFILL_TIMEOUT",
+        default_value = "60s",
+        value_name = "DURATION"
+    )]
+    timeout: humantime::Duration,
+
+    /// Connect only to --url, and never to the addresses that servers advertise
+    #[arg(long, env = "PAGEFILL_SEEDS_ONLY", value_parser = BoolishValueParser::new())]
+    seeds_only: bool,
+
+    /// PEM certificates to trust for --url instead of the system's
+    #[arg(long, env = "PAGEFILL_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+/// Returns `url` with a scheme and without a final slash.
+fn normalize_url(url: &str) -> Result<String> {
+    let url = url.trim().trim_end_matches('/');
+    ensure!(
+        url.rsplit('/').nth(1) != Some("t"),
+        "--url must be a server's URL without /t/TENANT/, as the proxy serves every tenant"
+    );
+    Ok(match url.contains("://") {
+        true => url.to_owned(),
+        false => format!("http://{url}"),
+    })
+}
+
+impl ProxyArgs {
+    pub async fn run(self) -> Result<()> {
+        let urls = self.url.iter().map(|url| normalize_url(url));
+        let urls = urls.collect::<Result<Vec<_>>>()?;
+        let is_cluster_local = Config::new(&urls.join(","))
+            .context("invalid --url")?
+            .has_loopback_url();
+        let client = match &self.tls_ca {
+            Some(path) => {
+                let describe = || format!("cannot use --tls-ca {}", path.display());
+                let pem = std::fs::read(path).with_context(describe)?;
+                Client::with_root_certificates(&pem).with_context(describe)?
+            }
+            None => Client::new(),
+        };
+        let listener = self.tls.bind_listener(self.listen)?;
+        ensure!(
+            !urls.contains(&listener.get_url()?),
+            "--url must not include the proxy's own --listen {}",
+            self.listen
+        );
+        let proxy = Proxy::new(client, move |tenant| {
+            let urls: Vec<_> = urls
+                .iter()
+                .map(|url| format!("{url}/t/{tenant}/"))
+                .collect();
+            let config = Config::new(&urls.join(","))?.with_timeout(*self.timeout);
+            Ok(if self.seeds_only {
+                config.with_seeds_only()
+            } else {
+                config
+            })
+        });
+        let state = AppState::for_proxy(proxy, is_cluster_local);
+        let mut signals = StopSignals::register()?;
+        tracing::info!(
+            url = listener.get_url()?,
+            version = env!("CARGO_PKG_VERSION"),
+            "serving"
+        );
+        let server = tokio::spawn(listener.serve(build_proxy_router(state.clone()), state.clone()));
+        signals.receive().await;
+        let shut_down = async {
+            state.drain_clients().await;
+            server.await
+        };
+        tokio::select! {
+            result = shut_down => Ok(result?),
+            () = signals.receive() => bail!("shutdown interrupted by a second signal"),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Requests that are repeated under their keys, and transactions that continue on another server.
+
+use pagefill_client::{Connection, ErrorKind};
+
+use super::fault_proxy::{Fault, Symptom};
+use super::{Service, TENANT, list_values, query_value};
+
+const INSERT: &str = "INSERT INTO t DEFAULT VALUES";
+const COUNT_ROWS: &str = "SELECT count(*) FROM t";
+const LOST_RESPONSE: Fault = Fault {
+    is_forwarded: true,
+    symptom: Symptom::ClosedSocket,
+};
+
+async fn run_statements(connection: &mut Connection, statements: &[&str]) {
+    for sql in statements {
+        (connection.execute(sql, ()).await).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
+}
+
+#[tokio::test]
+async fn transaction_continues_with_its_settings_savepoints_and_counters() {
+    for is_silent in [false, true] {
+        let service = Service::start(3, &[]).await;
+        let ([owner, ..], mut connection) = (service.wait_for_group().await, service.connect());
+        let statements = [
+            "PRAGMA case_sensitive_like = ON",
+            "INSERT INTO t VALUES (7, 1)",
+            "BEGIN",
+            "SELECT 'a' LIKE 'A', last_insert_rowid()",
+            "PRAGMA recursive_triggers = ON",
+            "CREATE TEMP TABLE scratch AS SELECT 3 AS value",
+            "INSERT INTO t (value) VALUES (2)",
+            "SAVEPOINT a",
+            "INSERT INTO t (value) VALUES (random())",
+        ];
+        run_statements(&mut connection, &statements).await;
+        connection
+            .execute("INSERT INTO t VALUES (7, 9)", ())
+            .await
+            .unwrap_err();
+        if is_silent {
+            owner.freeze()
+        } else {
+            owner.kill()
+        }
+        .unwrap();
+        assert_eq!(
+            query_value::<i64>(&mut connection, "SELECT last_insert_rowid()").await,
+            9
+        );
+        let statements = [
+            "ROLLBACK TO a",
+            "INSERT INTO t (value) SELECT value FROM scratch",
+            "COMMIT",
+        ];
+        run_statements(&mut connection, &statements).await;
+        assert_eq!(list_values(&mut service.connect()).await, [1, 2, 3]);
+        assert!(query_value::<bool>(&mut connection, "PRAGMA recursive_triggers").await);
+        assert!(!query_value::<bool>(&mut connection, "SELECT 'a' LIKE 'A'").await);
+    }
+}
+
+#[tokio::test]
+async fn commit_that_finds_its_owner_lost_replays_the_transaction() {
+    let service = Service::start(3, &[]).await;
+    let ([owner, ..], mut connection) = (service.wait_for_group().await, service.connect());
+    run_statements(&mut connection, &["BEGIN IMMEDIATE", COUNT_ROWS, INSERT]).await;
+    owner.wipe().await.unwrap();
+    connection.commit().await.unwrap();
+    assert_eq!(
+        query_value::<i64>(&mut service.connect(), COUNT_ROWS).await,
+        1
+    );
+}
+
+#[tokio::test]
+async fn transaction_whose_replay_has_other_results_is_aborted() {
+    // Each has seen something that is different after another connection's insert.
+    for statements in [
+        [COUNT_ROWS, "INSERT INTO t VALUES (50, 1)"],
+        ["SELECT 1", "INSERT INTO t (value) VALUES (1)"],
+        ["SELECT random()", "INSERT INTO t VALUES (50, 1)"],
+        ["SELECT 1", "INSERT OR ROLLBACK INTO t VALUES (50, 2)"],
+    ] {
+        let service = Service::start(3, &["--transaction-idle-timeout", "5m"]).await;
+        let ([owner, ..], mut connection) = (service.wait_for_group().await, service.connect());
+        run_statements(&mut connection, &["BEGIN"]).await;
+        run_statements(&mut connection, &statements).await;
+        run_statements(&mut connection, &["INSERT INTO t VALUES (60, 6)"]).await;
+        owner.kill().unwrap();
+        let mut other = service.connect();
+        run_statements(&mut other, &["INSERT INTO t (value) VALUES (2)"]).await;
+        let error = connection.commit().await.unwrap_err();
+        assert_eq!(
+            (error.code(), error.is_retryable()),
+            ("STREAM_EXPIRED", true),
+            "{error}"
+        );
+        // The failed replay holds no lock, also before the rollback.
+        run_statements(&mut other, &["INSERT INTO t (value) VALUES (3)"]).await;
+        assert_eq!(list_values(&mut other).await, [2, 3], "{statements:?}");
+    }
+}
+
+#[tokio::test]
+async fn transaction_with_a_failed_commit_or_earlier_temporary_table_is_not_replayed() {
+    let failed_commit =
+        "BEGIN; PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (1); COMMIT";
+    let temporary_table = "CREATE TEMP TABLE child (id)";
+    for script in [failed_commit, temporary_table] {
+        let service = Service::start(3, &[]).await;
+        let ([owner, ..], mut connection) = (service.wait_for_group().await, service.connect());
+        run_statements(&mut connection, &["CREATE TABLE child (id REFERENCES t)"]).await;
+        if connection.execute_script(script).await.is_ok() {
+            run_statements(&mut connection, &["BEGIN", "INSERT INTO child VALUES (1)"]).await;
+        }
+        owner.kill().unwrap();
+        // With this row, both transactions would commit in a replay.
+        let mut other = service.connect();
+        run_statements(&mut other, &[INSERT]).await;
+        let error = connection.commit().await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::TransactionAborted, "{error}");
+        assert_eq!(
+            query_value::<i64>(&mut other, "SELECT count(*) FROM child").await,
+            0
+        );
+    }
+}
+
+#[tokio::test]
+async fn each_request_with_a_lost_response_is_applied_once() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_keys = true;
+    for symptom in [
+        Symptom::ClosedSocket,
+        Symptom::TruncatedBody,
+        Symptom::Status(502),
+    ] {
+        for (sql, request_count) in [
+            (INSERT, 4),
+            ("BEGIN IMMEDIATE", 1),
+            (INSERT, 1),
+            ("COMMIT", 4),
+        ] {
+            proxy.inject_fault(
+                Fault {
+                    symptom,
+                    ..LOST_RESPONSE
+                },
+                request_count,
+            );
+            run_statements(&mut connection, &[sql]).await;
+        }
+    }
+    assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 6);
+}
+
+#[tokio::test]
+async fn read_after_a_cancelled_write_keeps_a_late_copy_from_committing() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_keys = true;
+    let fault = Fault {
+        is_forwarded: false,
+        symptom: Symptom::Silence,
+    };
+    proxy.inject_fault(fault, 1);
+    assert!((proxy.cancel_if_silent(connection.execute(INSERT, ())).await).is_none());
+    assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 0);
+    let late_copy = proxy.lock_state().withheld_request.take().unwrap();
+    late_copy.send().await.unwrap();
+    assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 0);
+}
+
+#[tokio::test]
+async fn refusal_with_retry_after_is_repeated_within_a_limit() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_keys = true;
+    let fault = Fault {
+        is_forwarded: false,
+        symptom: Symptom::RetryAfter,
+    };
+    proxy.inject_fault(fault, 2);
+    run_statements(&mut connection, &[INSERT]).await;
+    proxy.inject_fault(fault, usize::MAX);
+    for _ in 0..50 {
+        assert_eq!(
+            connection.execute(INSERT, ()).await.unwrap_err().code(),
+            "OVERLOADED"
+        );
+    }
+    // The budget has 100 retries.
+    assert!(
+        (100..=152).contains(&proxy.count_requests()),
+        "{}",
+        proxy.count_requests()
+    );
+}
