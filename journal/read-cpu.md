@@ -16,6 +16,8 @@ On `0fdca77` a point read cost 179 to 200 µs of server CPU, against PostgreSQL'
 | Hrana, forwarded | 236 | 113, 129 |
 | PostgreSQL in the same run | 52 | 52, 27 |
 
+One run of `651feb7`, with the scheduler, gave 57, 51, 109 and 109 µs, beside PostgreSQL's 45.
+
 Hrana's target of 60 µs holds on the owner. **Half of PostgreSQL's cost is not reached:** a read costs one to two times as much.
 
 ## Each change
