@@ -66,6 +66,11 @@ impl Baseline {
         self.sample_count >= MAXIMUM_SAMPLE_COUNT / 2.0
     }
 
+    /// Returns whether the baseline is exact enough to detect a long queue.
+    pub fn has_estimate(&self) -> bool {
+        self.sample_count >= MAXIMUM_SAMPLE_COUNT / 8.0
+    }
+
     /// Returns the geometric mean of idle first-byte latency.
     pub fn get_latency_s(&self) -> f64 {
         self.latency.exp()

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use crate::{
     StoreClock,
     baseline::{Baseline, Sampling, is_calibrating, is_drained},
+    miss_control::INFLATION_ALLOWANCE,
     window::{self, Window},
 };
 
@@ -19,6 +20,10 @@ const MINIMUM_INITIAL_BYTES: f64 = 32e3;
 const DEFAULT_SERVER_COUNT: usize = 16;
 /// The prefetch window while nothing is known about the link.
 const INITIAL_PREFETCH_BYTES: f64 = 32e6;
+/// The prefetch window after a peer's failure, and the time for which it replaces the usual one.
+const INITIAL_RECOVERY_PREFETCH_BYTES: f64 = 256e3;
+const RECOVERY_DURATION: Duration = Duration::from_secs(60);
+const MINIMUM_RECOVERY_PART_BYTES: f64 = 48e3;
 /// A background part is the geometric mean of this and the window. Small parts arrive more evenly
 /// and yield more latency samples; large ones cost fewer requests.
 const MINIMUM_PART_BYTES: f64 = 8e3;
@@ -73,7 +78,7 @@ impl ThrottleShare {
     }
 }
 
-/// What a background read occupies.
+/// What a read under a window occupies.
 pub(crate) struct Charge {
     /// The bytes that count against the windows.
     pub cost: u64,
@@ -85,6 +90,9 @@ pub(crate) struct CongestionControl {
     clock: Arc<StoreClock>,
     baseline: Baseline,
     prefetch: Window,
+    /// Replaces `prefetch` until `recovery_until`.
+    recovery_prefetch: Window,
+    recovery_until: Instant,
     background: Window,
     background_used_at: Option<Instant>,
     server_count: usize,
@@ -104,6 +112,8 @@ impl CongestionControl {
             baseline: Baseline::new(),
             prefetch: Window::new(&window::PREFETCH, INITIAL_PREFETCH_BYTES),
             background: Window::new(&window::BACKGROUND, MINIMUM_INITIAL_BYTES),
+            recovery_prefetch: Window::new(&window::RECOVERY_PREFETCH, 0.0),
+            recovery_until: Instant::now(),
             background_used_at: None,
             server_count: DEFAULT_SERVER_COUNT,
             mean_inflation: 0.0,
@@ -122,12 +132,30 @@ impl CongestionControl {
         self.server_count = server_count.max(1);
     }
 
+    /// Reports a peer's failure. Scans then start small, as the link is about to be shared.
+    pub fn start_recovery(&mut self) {
+        self.recovery_until = Instant::now() + RECOVERY_DURATION;
+        self.recovery_prefetch =
+            Window::new(&window::RECOVERY_PREFETCH, INITIAL_RECOVERY_PREFETCH_BYTES);
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        Instant::now() < self.recovery_until
+    }
+
     pub fn get_prefetch_limit(&self) -> f64 {
-        self.prefetch.get_bytes()
+        match self.is_recovering() {
+            true => self.recovery_prefetch.get_bytes(),
+            false => self.prefetch.get_bytes(),
+        }
     }
 
     pub fn get_prefetch_part_bytes(&self) -> f64 {
-        (self.prefetch.get_bytes() / PARTS_PER_PREFETCH_WINDOW).max(MINIMUM_PREFETCH_PART_BYTES)
+        let minimum_bytes = match self.is_recovering() {
+            true => MINIMUM_RECOVERY_PART_BYTES,
+            false => MINIMUM_PREFETCH_PART_BYTES,
+        };
+        (self.get_prefetch_limit() / PARTS_PER_PREFETCH_WINDOW).max(minimum_bytes)
     }
 
     pub fn get_background_window_bytes(&self) -> f64 {
@@ -211,15 +239,23 @@ impl CongestionControl {
         self.baseline.plan_sampling(is_idle)
     }
 
-    /// Returns the bytes that a miss of `size` bytes occupies in its tenant's window.
-    pub fn charge_limited_miss(&mut self, size: u64) -> u64 {
+    /// Returns what a miss of `size` bytes occupies in `tenant_window`.
+    pub fn charge_limited_miss(&mut self, size: u64, tenant_window: &Window) -> Charge {
         self.misses_busy_until = Instant::now() + IDLE_TIMEOUT;
-        size << u32::from(is_calibrating(self.clock.get_unix_time_ms()))
+        Charge {
+            cost: size << u32::from(is_calibrating(self.clock.get_unix_time_ms())),
+            server_pause: None,
+            tenant_pause: tenant_window.compute_pause(size, self.baseline.get_latency_s()),
+        }
     }
 
-    /// Returns `None` until the baseline is established.
+    pub fn has_baseline(&self) -> bool {
+        self.baseline.has_estimate()
+    }
+
+    /// Returns `None` until the baseline has an estimate.
     pub fn compute_inflation(&self, latency: Duration) -> Option<f64> {
-        (self.baseline.is_established()).then(|| self.baseline.compute_inflation(latency))
+        (self.has_baseline()).then(|| self.baseline.compute_inflation(latency))
     }
 
     /// Reports the first-byte latency of any read.
@@ -232,10 +268,13 @@ impl CongestionControl {
 
     pub fn record_prefetch_reply(&mut self, size: u64, latency: Duration, bytes_in_flight: u64) {
         let inflation = self.baseline.compute_inflation(latency);
-        self.prefetch
-            .record_inflation(size, inflation, bytes_in_flight);
+        let (window, inflation) = match self.is_recovering() {
+            true => (&mut self.recovery_prefetch, inflation - INFLATION_ALLOWANCE),
+            false => (&mut self.prefetch, inflation),
+        };
+        window.record_inflation(size, inflation, bytes_in_flight);
         gauge!("pagefill_store_window_bytes", "priority" => "prefetch")
-            .set(self.prefetch.get_bytes());
+            .set(self.get_prefetch_limit());
     }
 
     /// Returns the inflation for the tenant's window, unless the sample is not usable.

@@ -17,8 +17,9 @@ use crate::{
 const DECAY_TIME: Duration = Duration::from_secs(1);
 /// A tenant with more recent bytes than this is busy. Most single requests read less.
 const BUSY_BYTES: f64 = 192e3;
+const INITIAL_WINDOW_BYTES: f64 = 128e3;
 /// Added to the target of a tenant's window, so that background windows shrink first.
-const INFLATION_ALLOWANCE: f64 = 0.15;
+pub(crate) const INFLATION_ALLOWANCE: f64 = 0.15;
 /// A window is removed once the mean inflation of its tenant is below this,
 const RELEASE_INFLATION: f64 = 0.05;
 /// and the server has seen no queue for this long.
@@ -95,7 +96,17 @@ impl MissControl {
         }
     }
 
-    /// Creates, resizes or removes the window of a tenant's `flow` after the reply to a miss of `size` bytes.
+    /// Gives a busy tenant its first window. It cannot wait for a reply, which may be behind the queue.
+    pub fn start_window(&mut self, flow_id: u64, flow: &mut Flow) {
+        if flow.window.is_none() {
+            flow.window = Some(Window::new(&window::MISS, INITIAL_WINDOW_BYTES));
+            let mut tenant = self.get_tenant(flow_id);
+            tenant.mean_inflation = SLOW_INFLATION;
+            self.tenants.insert(flow_id, tenant);
+        }
+    }
+
+    /// Resizes or removes the window of a tenant's `flow` after the reply to a miss of `size` bytes.
     pub fn update_window(&mut self, flow_id: u64, flow: &mut Flow, size: u64, inflation: f64) {
         let mut tenant = self.get_tenant(flow_id);
         tenant.mean_inflation += (inflation - tenant.mean_inflation) * MEAN_SAMPLE_WEIGHT;
@@ -109,15 +120,6 @@ impl MissControl {
             Some(_) if is_released => flow.window = None,
             Some(window) => {
                 window.record_inflation(size, inflation - INFLATION_ALLOWANCE, bytes_in_flight);
-            }
-            None if self.has_queue()
-                && inflation >= SLOW_INFLATION
-                && tenant.recent_bytes > BUSY_BYTES =>
-            {
-                // Behind a queue, the bytes in flight are a multiple of what the link carries in a round trip.
-                let bytes = (bytes_in_flight as f64 / 2.0).min(BUSY_BYTES / 2.0);
-                flow.window = Some(Window::new(&window::MISS, bytes));
-                tenant.mean_inflation = inflation;
             }
             None => {}
         }

@@ -31,10 +31,9 @@ const MAXIMUM_BYPASSED_BYTES: u64 = 128 << 20;
 const MAINTENANCE_WEIGHT: u64 = 4;
 /// Covers the serial round trips of a cold request.
 const YIELD_DURATION: Duration = Duration::from_millis(400);
-/// For this long after a peer's failure, latency says nothing about idle links.
+/// For this long after a peer's failure, latency says nothing about idle links, and a busy
+/// tenant gets a window before any queue is seen.
 const FAILOVER_BURST_DURATION: Duration = Duration::from_secs(5);
-/// For this long after a peer's failure, a busy tenant's misses are not hedged at once.
-const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 /// Repeated yields may take this many seconds at once, and then this share of the time.
 const YIELD_BUDGET: (f64, f64) = (2.0, 0.5);
 /// A timer's lateness up to this does not lower the fill's rate below its cap.
@@ -87,6 +86,8 @@ pub(crate) struct Load {
     pub bytes: u64,
     pub tenant_bytes: u64,
     pub is_failover: bool,
+    /// Whether recent replies to this server came from behind a queue.
+    pub has_queue: bool,
     /// Whether the link has a queue, or a copy of this read would probably help to build one.
     pub is_link_contended: bool,
     /// The latency of the tenant's latest reply if that came from behind a queue, or else zero.
@@ -292,6 +293,7 @@ impl Scheduler {
         }
         if is_failover {
             state.failed_at = Some(now);
+            state.congestion.start_recovery();
         }
     }
 
@@ -344,6 +346,7 @@ impl Waiter {
 
     fn create_permit(&self, state: &mut State, size: u64, is_divisible: bool) -> Permit {
         let flow_id = self.ticket.flow_id;
+        let is_busy = self.lane == Lane::Read && state.misses.record_miss(flow_id, size);
         let (size, cost) = match self.lane {
             _ if state.tuning.scheduler_disabled => (size, size),
             Lane::Maintenance | Lane::Fill => {
@@ -359,17 +362,13 @@ impl Waiter {
                 };
                 (size, size)
             }
-            Lane::Read if state.get_queue(self.lane).has_flow_window(flow_id) => {
-                (size, state.congestion.charge_limited_miss(size))
-            }
+            Lane::Read => (size, self.charge_miss(state, size, is_busy)),
             _ => (size, size),
         };
-        let is_link_contended = self.lane == Lane::Read && {
-            let is_busy = state.misses.record_miss(flow_id, size);
-            state.misses.has_queue()
+        let is_link_contended = self.lane == Lane::Read
+            && (state.misses.has_queue()
                 || state.get_queue(self.lane).has_flow_window(flow_id)
-                || (is_busy && state.has_failure_within(RECOVERY_DURATION))
-        };
+                || (is_busy && state.congestion.is_recovering()));
         let is_failover = state.has_failure_within(YIELD_DURATION);
         let queue = &mut state.queues[self.lane as usize];
         let load = Load {
@@ -379,6 +378,7 @@ impl Waiter {
             is_failover,
             is_link_contended,
             path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
+            has_queue: state.misses.has_queue(),
         };
         state.notify_waiters(self.lane);
         Permit {
@@ -390,6 +390,40 @@ impl Waiter {
             is_blocked: AtomicBool::new(false),
             load,
         }
+    }
+
+    /// Ends the flow's pause after `pause`, if there is one.
+    fn schedule_resumption(&self, pause: Option<Duration>) {
+        let Some(pause) = pause else { return };
+        let (scheduler, lane, flow_id) = (self.scheduler.clone(), self.lane, self.ticket.flow_id);
+        tokio::spawn(async move {
+            tokio::time::sleep(pause).await;
+            let mut state = scheduler.0.lock();
+            state.queues[lane as usize].update_flow(flow_id, |flow| flow.is_paused = false);
+            state.notify_waiters(lane);
+        });
+    }
+
+    /// Returns the bytes that a miss occupies. `is_busy` concerns its tenant.
+    fn charge_miss(&self, state: &mut State, size: u64, is_busy: bool) -> u64 {
+        let flow_id = self.ticket.flow_id;
+        let needs_window = is_busy
+            && state.congestion.has_baseline()
+            && (state.misses.has_queue() || state.has_failure_within(FAILOVER_BURST_DURATION));
+        state.queues[self.lane as usize].update_flow(flow_id, |flow| {
+            if needs_window {
+                state.misses.start_window(flow_id, flow);
+            }
+            let Some(window) = &flow.window else {
+                return size;
+            };
+            let charge = state.congestion.charge_limited_miss(size, window);
+            // On a free link, the pause after a large read would only delay the tenant.
+            let pause = charge.tenant_pause.filter(|_| state.misses.has_queue());
+            flow.is_paused = pause.is_some();
+            self.schedule_resumption(pause);
+            charge.cost
+        })
     }
 
     /// Returns the size of the request, and the bytes that it occupies in the windows.
@@ -418,15 +452,7 @@ impl Waiter {
             _ => state.maintenance_streak + 1,
         };
         state.next_background_at = now + charge.server_pause.unwrap_or_default();
-        if let Some(pause) = charge.tenant_pause {
-            let scheduler = self.scheduler.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep(pause).await;
-                let mut state = scheduler.0.lock();
-                state.queues[lane as usize].update_flow(flow_id, |flow| flow.is_paused = false);
-                state.notify_waiters(lane);
-            });
-        }
+        self.schedule_resumption(charge.tenant_pause);
         if let Some(mb_per_s) = state.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
             let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));
             state.next_fill_at = now - (now - state.next_fill_at).min(TIMER_LATENESS) + interval;

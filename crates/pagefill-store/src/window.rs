@@ -57,6 +57,11 @@ pub(crate) const MISS: Profile = Profile {
     gain: 0.4,
     ramp_end_margin: 0.0,
 };
+/// For scans after a peer's failure, when the misses of many tenants need the link.
+pub(crate) const RECOVERY_PREFETCH: Profile = Profile {
+    minimum_bytes: 64e3,
+    ..MISS
+};
 /// Its minimum lets a scan take a shared link from the fills of other servers.
 pub(crate) const PREFETCH: Profile = Profile {
     minimum_bytes: 8e6,

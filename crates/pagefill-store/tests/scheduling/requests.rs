@@ -283,3 +283,17 @@ async fn misses_of_busy_tenants_do_not_queue_on_a_shared_link() {
     assert!(p99 < 130, "{p99} ms");
     assert!(link_use > 0.9, "{link_use}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn scan_after_a_failure_does_not_queue_on_a_shared_link() {
+    let (network, stores) = create_servers(2, Tuning::default());
+    network.lock().links = vec![Link::new(15e6)];
+    measure_p99(&stores[0], "a/a", Urgent).await;
+    stores[0].yield_background();
+    let scan = Reader::start(&stores[0], "a/scan", Prefetch, 32);
+    let (p99, mb_per_s) = tokio::join!(
+        measure_p99(&stores[1], "a/b", Commit),
+        scan.measure_mb_per_s(10)
+    );
+    assert!(p99 < 170 && mb_per_s > 12.0, "{p99} ms, {mb_per_s} MB/s");
+}
