@@ -159,15 +159,16 @@ async fn immediate_hedges_follow_the_load_and_the_failover_state() {
 
     // Single throttled replies do not show a limit.
     for _ in 0..5 {
-        network.lock().throttled_prefix = Some("b/");
+        network.lock().throttle_probability = 1.0;
         let end_throttling = async {
             sleep(Duration::from_millis(1)).await;
-            network.lock().throttled_prefix = None;
+            network.lock().throttle_probability = 0.0;
         };
         let (result, ()) = tokio::join!(stores[0].get_range("b/b", 0..1, Commit), end_throttling);
         result.unwrap();
         sleep(Duration::from_secs(3)).await;
     }
+    assert_eq!(network.lock().throttled_count, 5);
     stores[0].yield_background();
     assert_eq!(count_hedges(5, 1).await, 5);
 
