@@ -33,7 +33,17 @@ In the model (`misses_of_busy_tenants_do_not_queue_on_a_shared_link`, `scan_afte
 | Twelve tenants demand 1.3 times the link | 636 ms | 113 ms | 99% |
 | One scan | 2,257 ms | 148 ms | 93% |
 
-RESULTS
+With real servers, one run of four losses each, on a machine with a load average above 100. The builds differ only in rules 2 and 3, and the tenants' templates have sketches. Cells are medians in ms:
+
+| | Without the windows | With |
+|---|---|---|
+| The egress queue: second 0; seconds 1 and 2 | 270; 694 | 180; 231 |
+| Other tenants' uniform reads, in those seconds | 672; 1,685 | 302; 528 |
+| Other tenants' writes | 1,302; 2,328 | 421; 679 |
+| Lost tenants' reads | 2,831; 2,845 | 748; 2,614 |
+| First answers of the mix | 1,819 | 449 |
+
+**The target of 1.25 times idle is missed by far,** as such a read takes about 65 ms on an idle link. The runs are noisy: they lost different tenants, and `ba42c1b` had given first answers of 254 ms and queues of 375 and 629 ms on a less busy machine. In both newer builds, many first reads waited for chains of 3 to 13 small store requests, and some tenants were opened from the bucket although they had a standby. That was not explained.
 
 ## What failed
 
