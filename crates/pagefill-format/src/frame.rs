@@ -41,20 +41,14 @@ pub(crate) fn decompress_payload(payload: &[u8], max_length: usize) -> Option<Ve
 
 /// Encodes `page_data`, the concatenated contents of `page_numbers`.
 pub fn encode_frame(layer_id: LayerId, page_numbers: &[PageNumber], page_data: &[u8]) -> Vec<u8> {
-    let payload = compress_payload(page_data);
-    let mut frame = Vec::with_capacity(HEADER_BYTES + 4 * page_numbers.len() + payload.len());
-    frame.extend([0; 4]);
-    frame.extend((payload.len() as u32).to_le_bytes());
-    frame.push(page_numbers.len() as u8);
-    frame.extend(
-        page_numbers
-            .iter()
-            .flat_map(|page_number| page_number.to_le_bytes()),
-    );
-    frame.extend(payload);
-    let checksum = compute_checksum(&[&layer_id.nonce.to_le_bytes(), &frame[4..]]);
-    frame[..4].copy_from_slice(&checksum.to_le_bytes());
-    frame
+    let page_numbers = Vec::from_iter(page_numbers.iter().map(|number| number.to_le_bytes()));
+    let frame = Frame {
+        page_numbers: &page_numbers,
+        payload: &compress_payload(page_data),
+    };
+    let mut bytes = Vec::with_capacity(frame.get_stored_length());
+    frame.append_to_layer(layer_id, &mut bytes);
+    bytes
 }
 
 fn split_frame(bytes: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
@@ -98,6 +92,19 @@ impl<'a> Frame<'a> {
             bytes = remainder;
         }
         Ok(frames)
+    }
+
+    /// Appends this frame to `bytes`, with the checksum that it has in the layer `layer_id`.
+    pub(crate) fn append_to_layer(&self, layer_id: LayerId, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.extend([0; 4]);
+        bytes.extend((self.payload.len() as u32).to_le_bytes());
+        bytes.push(self.page_numbers.len() as u8);
+        bytes.extend_from_slice(self.page_numbers.as_flattened());
+        bytes.extend_from_slice(self.payload);
+        let (checksum, contents) = bytes[start..].split_at_mut(4);
+        let value = compute_checksum(&[&layer_id.nonce.to_le_bytes(), contents]);
+        checksum.copy_from_slice(&value.to_le_bytes());
     }
 
     pub fn get_stored_length(&self) -> usize {

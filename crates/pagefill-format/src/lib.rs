@@ -53,7 +53,7 @@ pub use manifest::{
 };
 pub use outline::Outline;
 pub use pointer_map::PointerMaps;
-pub use resident::encode_resident_layer;
+pub use resident::{encode_mergeable_layer, encode_resident_layer, merge_resident_layers};
 pub use settings::{ClusterSettings, CopyState};
 pub use standby::{StandbyCachePercent, StandbyCachePercentError};
 pub use tree_sample::{TreeSample, TreeSampler};

@@ -264,13 +264,20 @@ impl Owner {
             replica.volume.page_size,
             self.get_epoch().max(self.first_epoch),
         );
+        let is_replicated = self.commits.lock().is_replicated;
         if page_set.pages.len() <= MAX_INLINE_ENCODING_PAGE_COUNT {
-            return Some((page_set.encode_resident_layer(epoch, page_size), true));
+            return Some((
+                page_set.encode_resident_layer(epoch, page_size, is_replicated),
+                true,
+            ));
         }
         let byte_count = page_size.to_byte_count(page_set.pages.len() as u64);
         if byte_count <= MAX_RESIDENT_BYTES {
             return Some((
-                run_blocking(move || page_set.encode_resident_layer(epoch, page_size)).await,
+                run_blocking(move || {
+                    page_set.encode_resident_layer(epoch, page_size, is_replicated)
+                })
+                .await,
                 true,
             ));
         }
@@ -339,7 +346,11 @@ impl Owner {
         if let Some(layer) = layer {
             return Some((layer, false));
         }
-        let encode = move || source.0.encode_resident_layer(epoch, page_size);
+        let encode = move || {
+            source
+                .0
+                .encode_resident_layer(epoch, page_size, is_replicated)
+        };
         Some((run_blocking(encode).await, true))
     }
 

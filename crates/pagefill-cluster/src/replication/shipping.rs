@@ -9,11 +9,12 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use pagefill_format::{
-    Commit, Epoch, LayerId, LayerImage, LayerKind, LogRecord, PageNumber, PageSize, Position, Seal,
-    Txid, encode_resident_layer, envelope::Envelope,
+    Commit, Epoch, FormatError, LayerId, LayerImage, LayerKind, LogRecord, PageNumber, PageSize,
+    Position, Seal, Txid, encode_mergeable_layer, encode_resident_layer, envelope::Envelope,
+    merge_resident_layers,
 };
 use pagefill_runtime::RetryPolicy;
-use pagefill_storage::{Layer, StorageError, run_blocking};
+use pagefill_storage::{StorageError, run_blocking};
 use pagefill_store::Priority;
 use tokio::time::Instant;
 
@@ -57,8 +58,18 @@ impl PageSet {
         self.pages.split_off(&(page_count + 1));
     }
 
-    pub fn encode_resident_layer(&self, epoch: Epoch, page_size: PageSize) -> LayerImage {
-        encode_resident_layer(
+    /// `will_be_merged` says that the layer's entry is shipped together with others.
+    pub fn encode_resident_layer(
+        &self,
+        epoch: Epoch,
+        page_size: PageSize,
+        will_be_merged: bool,
+    ) -> LayerImage {
+        let encode_layer = match will_be_merged {
+            true => encode_mergeable_layer,
+            false => encode_resident_layer,
+        };
+        encode_layer(
             LayerId::generate(LayerKind::Commit, epoch, self.last_txid),
             self.first_txid,
             self.page_count,
@@ -66,6 +77,29 @@ impl PageSet {
             self.pages.iter().map(|(number, page)| (*number, &page[..])),
         )
     }
+}
+
+/// Returns one commit with the effect of `entries`, which are resident if there are several.
+fn merge_entries(
+    epoch: Epoch,
+    page_size: PageSize,
+    entries: &[LogEntry],
+) -> Result<Commit, FormatError> {
+    if let [entry] = entries {
+        return Ok(Commit::clone(&entry.payload));
+    }
+    let (mut merged, mut layers) = (Commit::default(), Vec::new());
+    for commit in entries.iter().map(|entry| &entry.payload) {
+        merged.timestamp_ms = merged.timestamp_ms.max(commit.timestamp_ms);
+        merged.entry_count += commit.entry_count;
+        (merged.idempotency_records).extend_from_slice(&commit.idempotency_records);
+        layers.extend(&commit.layer);
+    }
+    if let Some(last) = layers.last() {
+        let id = LayerId::generate(LayerKind::Commit, epoch, last.descriptor.id.last_txid);
+        merged.layer = Some(merge_resident_layers(id, page_size, &layers)?);
+    }
+    Ok(merged)
 }
 
 impl Replica {
@@ -78,44 +112,6 @@ impl Replica {
             *self.last_store_error.lock() = result.as_ref().err().map(ToString::to_string);
         };
         RETRY_POLICY.retry(|| attempt().inspect(record_error)).await
-    }
-
-    /// Returns one commit with the effect of `entries`, which are resident if there are several.
-    async fn merge_entries(
-        self: &Arc<Self>,
-        epoch: Epoch,
-        entries: &[LogEntry],
-    ) -> Result<Commit, StorageError> {
-        let (replica, entries) = match entries {
-            [entry] => return Ok(Commit::clone(&entry.payload)),
-            _ => (self.clone(), entries.to_vec()),
-        };
-        run_blocking(move || {
-            let (mut merged, mut page_set) = (Commit::default(), None);
-            let page_size = replica.volume.page_size;
-            for commit in entries.iter().map(|entry| &entry.payload) {
-                merged.timestamp_ms = merged.timestamp_ms.max(commit.timestamp_ms);
-                merged.entry_count += commit.entry_count;
-                merged
-                    .idempotency_records
-                    .extend_from_slice(&commit.idempotency_records);
-                let Some(image) = &commit.layer else { continue };
-                let layer = Layer::new(&replica.log.bucket, page_size, image.clone())?;
-                let frames = layer.get_resident_frames().expect("the entry is resident");
-                let descriptor = &image.descriptor;
-                page_set
-                    .get_or_insert(PageSet::new(descriptor.first_txid))
-                    .add_pages(
-                        descriptor.id.last_txid,
-                        descriptor.database_page_count,
-                        frames.decode(|_| true)?,
-                    );
-            }
-            merged.layer =
-                page_set.map(|page_set| page_set.encode_resident_layer(epoch, page_size));
-            Ok(merged)
-        })
-        .await
     }
 
     /// Returns once the log head is past `position`, whichever record is there.
@@ -142,14 +138,22 @@ impl Replica {
     async fn merge_intervals(self: &Arc<Self>, epoch: Epoch, entries: &[LogEntry]) -> Vec<Commit> {
         let get_interval =
             |entry: &LogEntry| entry.payload.timestamp_ms / RESTORE_POINT_INTERVAL_MS;
-        let can_merge = |first: &LogEntry, second: &LogEntry| {
+        let can_merge = move |first: &LogEntry, second: &LogEntry| {
             first.is_resident && second.is_resident && get_interval(first) == get_interval(second)
         };
-        let mut commits = Vec::new();
-        for run in entries.chunk_by(can_merge) {
-            commits.push(self.retry_forever(|| self.merge_entries(epoch, run)).await);
-        }
-        commits
+        let page_size = self.volume.page_size;
+        let merge = move |entries: &[LogEntry]| {
+            let runs = entries.chunk_by(can_merge);
+            (runs.map(|run| Ok(merge_entries(epoch, page_size, run)?))).collect()
+        };
+        self.retry_forever(|| async move {
+            let entries = entries.to_vec();
+            match entries.len() {
+                ..=1 => merge(&entries),
+                _ => run_blocking(move || merge(&entries)).await,
+            }
+        })
+        .await
     }
 
     pub async fn put_commit(self: Arc<Self>, position: Position, entries: Vec<LogEntry>) {
