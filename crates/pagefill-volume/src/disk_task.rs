@@ -3,13 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefill_storage::run_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Volume, VolumeError};
 
 pub(crate) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
+/// A volume whose commits go on syncs this often instead. The bucket has them, so a crash costs only reads.
+const BUSY_SYNC_INTERVAL: Duration = Duration::from_secs(30);
+/// Longer than the time between the records of a replicated tenant.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// More than this, as in a fill, would take long to read again.
+const MAX_POSTPONED_BYTES: u64 = 16 << 20;
 /// A checkpoint that writes nothing for this long is skipped if the volume is over its memory budget,
 /// or a read needs a newer base.
 pub(crate) const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,11 +86,37 @@ impl Volume {
         }
     }
 
+    /// Waits until `deadline`, or until the commits end, the disk fails or many pages are unsynced.
+    async fn postpone_sync(&self, deadline: Instant) {
+        let mut last_commit = (self.get_head_txid(), Instant::now() - SYNC_INTERVAL);
+        while Instant::now() < deadline
+            && last_commit.1.elapsed() <= IDLE_TIMEOUT
+            && !self.has_disk_error()
+            && self
+                .page_size
+                .to_byte_count(self.state.read().unsynced.len())
+                <= MAX_POSTPONED_BYTES
+        {
+            sleep(SYNC_INTERVAL).await;
+            self.resize_hot_set();
+            if self.get_head_txid() != last_commit.0 {
+                last_commit = (self.get_head_txid(), Instant::now());
+            }
+        }
+    }
+
     async fn run_syncs(self: &Arc<Self>) {
+        let mut last_sync = None;
         loop {
             self.sync_due.notified().await;
             sleep(SYNC_INTERVAL).await;
             self.resize_hot_set();
+            if let Some((txid, time)) = last_sync
+                && txid != self.get_head_txid()
+            {
+                self.postpone_sync(time + BUSY_SYNC_INTERVAL).await;
+            }
+            last_sync = Some((self.get_head_txid(), Instant::now()));
             let (_thread, volume) = (self.limits.syncs.acquire().await, self.clone());
             let sync = move || {
                 volume.restore_disk_reserve();
