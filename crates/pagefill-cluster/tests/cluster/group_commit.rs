@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, time::Duration};
 
+use futures::future::join_all;
 use pagefill_cluster::Operation;
 use pagefill_format::{Durability, TenantName};
 use pagefill_sql::Access;
@@ -13,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    call_counts::CallCounts,
     crashes::Cluster,
     streams::Stream,
     support::{execute_sql, start_cluster},
@@ -89,6 +91,63 @@ async fn page_that_one_entry_changes_many_times_counts_once_toward_the_lag() {
     stream.execute(&updates).await.unwrap();
     let duration = started_at.elapsed();
     assert!(duration < Duration::from_secs(1), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_stay_out_of_the_bucket_while_every_call_is_slow() {
+    let cluster = Cluster::start(3, Durability::Replicated).await;
+    let [owner, peers @ ..] = cluster.get_group(0).await;
+    for peer in peers {
+        let addresses = [peer, owner].map(|index| cluster.processes[index].address.clone());
+        (cluster.network.reply_delays.lock()).insert(addresses, Duration::from_millis(25));
+    }
+    let count_puts = async || {
+        let (counts, _guard) = CallCounts::start_counting();
+        for _ in 0..20 {
+            cluster.insert_rows(owner, 1).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        counts.0.lock().get("Put log").copied().unwrap_or(0)
+    };
+    assert!(count_puts().await > 0, "the first delays count as a stall");
+    assert!(count_puts().await <= 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_of_many_tenants_share_a_message() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let mut tenants = Vec::new();
+    for index in 0..30 {
+        cluster.tenant = format!("shared-{index}").parse().unwrap();
+        cluster.create_tenant(Durability::Replicated).await;
+        tenants.push(cluster.tenant.clone());
+    }
+    let list_addresses = || {
+        cluster
+            .processes
+            .iter()
+            .map(|process| process.address.clone())
+    };
+    let pairs =
+        list_addresses().flat_map(|from| list_addresses().map(move |to| [from.clone(), to]));
+    *cluster.network.reply_delays.lock() =
+        pairs.map(|pair| (pair, Duration::from_millis(2))).collect();
+    cluster.network.messages.lock().clear();
+    let insert = |tenant| execute_sql(cluster.get_node(0), tenant, "INSERT INTO item VALUES (1)");
+    for response in join_all(tenants.iter().map(insert)).await {
+        assert!(response.unwrap().contains(r#""affected_row_count":1"#));
+    }
+    let count_tenants = |(_, message): &(_, bytes::Bytes)| {
+        String::from_utf8_lossy(message).matches("shared-").count()
+    };
+    let max_tenant_count = cluster
+        .network
+        .messages
+        .lock()
+        .iter()
+        .map(count_tenants)
+        .max();
+    assert!(max_tenant_count >= Some(4), "{max_tenant_count:?}");
 }
 
 /// Time is real, as virtual time stops during a statement. Only the order of the commits is asserted.
