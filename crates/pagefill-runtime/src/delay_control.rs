@@ -8,11 +8,11 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A request that is predicted to wait longer is refused.
-const TARGET_DELAY: Duration = Duration::from_millis(40);
+const TARGET_DELAY: Duration = Duration::from_millis(35);
 /// Once a queue that was empty has passed the target, it accepts requests for this much longer.
 const BURST_INTERVAL: Duration = Duration::from_millis(30);
 const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
-/// For each refused arrival, one request that has waited this long is dropped.
+/// For each refused arrival, one request of the burst that has waited this long is dropped.
 const MAX_DELAY: Duration = Duration::from_millis(75);
 /// The service rate is a mean over about this much time with a queue.
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,6 +28,8 @@ pub struct DelayControl {
     /// The last grant, or the arrival at an empty queue.
     service_start: Option<Instant>,
     over_target_since: Option<Instant>,
+    /// The requests that were accepted over the target, less those that have been dropped or may be.
+    burst_count: usize,
     drop_credit: usize,
 }
 
@@ -41,6 +43,7 @@ impl DelayControl {
             service_time,
             service_start: None,
             over_target_since: None,
+            burst_count: 0,
             drop_credit: 0,
         }
     }
@@ -63,9 +66,12 @@ impl DelayControl {
         if now - *self.over_target_since.get_or_insert(now) < BURST_INTERVAL
             && delay < MAX_BURST_DELAY
         {
+            self.burst_count += 1;
             return Ok(());
         }
-        self.drop_credit = waiter_count.min(self.drop_credit + 1);
+        if self.burst_count > 0 {
+            (self.burst_count, self.drop_credit) = (self.burst_count - 1, self.drop_credit + 1);
+        }
         Err(delay)
     }
 
@@ -90,7 +96,8 @@ impl DelayControl {
     }
 
     pub fn record_empty_queue(&mut self) {
-        (self.service_start, self.over_target_since, self.drop_credit) = (None, None, 0);
+        (self.service_start, self.over_target_since) = (None, None);
+        (self.burst_count, self.drop_credit) = (0, 0);
     }
 }
 

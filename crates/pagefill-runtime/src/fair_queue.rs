@@ -93,11 +93,15 @@ impl<W> FairQueue<W> {
         self.flows.get(&tenant).map_or(0, |flow| flow.waiters.len())
     }
 
-    /// Returns an upper bound of the queued cost that would be granted before `demand`.
+    /// Returns the cost that is likely to be granted before `demand`.
     pub fn predict_cost_ahead(&self, demand: Demand) -> Duration {
-        let backlog = (self.flows.get(&demand.tenant)).map_or(Duration::ZERO, |flow| flow.backlog);
-        self.backlog
-            .min((backlog + demand.cost) * self.waiting_flow_count)
+        let own_backlog = self.flows.get(&demand.tenant).map(|flow| flow.backlog);
+        let round_cost = demand.cost * self.waiting_flow_count;
+        match own_backlog.filter(|backlog| !backlog.is_zero()) {
+            // Other tenants' later arrivals pass it too.
+            Some(backlog) => backlog * self.waiting_flow_count + round_cost - demand.cost,
+            None => self.backlog.min(round_cost),
+        }
     }
 
     /// Takes units, unless that would overtake a waiter.

@@ -6,6 +6,7 @@ mod fair_queue;
 pub mod inline;
 mod next_flight;
 mod retry;
+mod short_slice;
 mod single_flight;
 
 pub use byte_budget::{BudgetScope, ByteBudget, Reservation};
@@ -13,4 +14,5 @@ pub use delay_control::DelayControl;
 pub use fair_queue::{Capacity, Demand, FairQueue, LimitScope, TenantId};
 pub use next_flight::{Flight, NextFlight};
 pub use retry::{Backoff, RetryPolicy, add_jitter};
+pub use short_slice::{request_default_slice, request_short_slice};
 pub use single_flight::SingleFlight;

@@ -21,7 +21,7 @@ use crate::log_queue::LogQueue;
 const MAX_BLOCKING_THREAD_COUNT: usize = 1100;
 /// Long enough that a failover finds threads waiting.
 const BLOCKING_THREAD_KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(120);
-/// Workers only move bytes and schedule; SQL runs on blocking threads.
+/// Workers move bytes and run short requests; long SQL runs on blocking threads.
 const MAX_DEFAULT_WORKER_COUNT: usize = 16;
 /// Takes 128 KiB of kernel memory.
 const DESCRIPTOR_TABLE_SLOT_COUNT: u64 = 16_384;
@@ -94,6 +94,9 @@ impl ProcessOptions {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         if may_run_sql {
             builder.thread_stack_size(pagefill_sql::SQL_THREAD_STACK_BYTES);
+            builder.on_thread_start(pagefill_runtime::request_default_slice);
+            // Only worker threads park.
+            builder.on_thread_park(pagefill_runtime::request_short_slice);
         }
         let runtime = builder
             .worker_threads(

@@ -104,7 +104,10 @@ impl TcpTransport {
         let control_runtime = runtime.handle().clone();
         std::thread::Builder::new()
             .name("peer-control".into())
-            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+            .spawn(move || {
+                pagefill_runtime::request_short_slice();
+                runtime.block_on(std::future::pending::<()>())
+            })?;
         Ok(Self {
             keys,
             control_runtime,

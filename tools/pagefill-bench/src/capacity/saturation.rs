@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
-use pagefill_testkit::{Statement, Value};
-use tokio::task::JoinSet;
+use pagefill_testkit::{HranaClient, Statement, Value, build_http_client};
+use tokio::runtime::Builder;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::Instant;
 
 use super::{
-    ClusterOptions, HranaConnection, PinnedCluster, SERVER_COUNT, count_correct, send_request,
+    ClusterOptions, HranaConnection, PinnedCluster, REQUEST_TIMEOUT, SERVER_COUNT, count_correct,
+    send_request,
 };
 use crate::environment::Options;
 use crate::report::Report;
@@ -19,7 +21,7 @@ use crate::traffic::{Outcome, Sample, generate_arrivals, sleep_until_precisely};
 
 /// A statement that counts this far takes several milliseconds, so one client can offer ten times the capacity.
 const ITERATION_COUNT: i64 = 50_000;
-const CAPACITY_CLIENTS_PER_SERVER: usize = 8;
+const CAPACITY_CLIENTS_PER_SERVER: usize = 3;
 const WARM_UP_REQUEST_COUNT: usize = 5;
 const NOISY_CLIENT_COUNT: usize = 64;
 const NEIGHBOUR_READ_RATE: f64 = 200.0;
@@ -159,6 +161,20 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     Ok(report)
 }
 
+/// Keeps `clients` from delaying the measured requests inside this process.
+async fn run_on_own_runtime<T: Send + 'static>(
+    clients: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let run = || {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build();
+        runtime.expect("cannot start a runtime").block_on(clients)
+    };
+    spawn_blocking(run).await.expect("the clients do not panic")
+}
+
 /// Times point reads of the tenants that share the first one's owner, without and with its busy clients.
 async fn measure_neighbours(cluster: &PinnedCluster, duration: Duration) -> Report {
     let is_neighbour = |&rank: &usize| cluster.owner_indexes[rank] == cluster.owner_indexes[0];
@@ -181,7 +197,12 @@ async fn measure_neighbours(cluster: &PinnedCluster, duration: Duration) -> Repo
         ("writes", Some(RequestKind::Write)),
     ];
     for (name, kind) in busy_loads {
-        let (tenant, connection) = (cluster.tenants[0].clone(), cluster.connect_hrana(0, 0));
+        let (tenant, mut connection) = (cluster.tenants[0].clone(), cluster.connect_hrana(0, 0));
+        let client = HranaClient::with_http_client(
+            build_http_client(REQUEST_TIMEOUT),
+            &cluster.format_server_url(0, 0),
+        );
+        connection.client = client.with_tokens(cluster.tokens.tenants.clone());
         let busy_clients = run_closed_loop(NOISY_CLIENT_COUNT, duration, move || {
             let (tenant, mut connection) = (tenant.clone(), connection.clone());
             async move {
@@ -194,7 +215,7 @@ async fn measure_neighbours(cluster: &PinnedCluster, duration: Duration) -> Repo
                 )
             }
         });
-        let (reads, busy_results) = tokio::join!(run_reads(), busy_clients);
+        let (reads, busy_results) = tokio::join!(run_reads(), run_on_own_runtime(busy_clients));
         report.add_samples(&format!("neighbours, beside {name}"), reads);
         add_results(
             &mut report,

@@ -15,7 +15,7 @@ use crate::execution::scheduler::{Refusal, quota::QuotaBucket};
 /// A longer run belongs on a blocking thread, and needs a core. Inline, it is aborted.
 pub(crate) const MAX_SHORT_RUN: Duration = Duration::from_micros(300);
 /// A run that has used this much CPU time lets the next waiter have its core.
-pub(crate) const TIME_SLICE: Duration = Duration::from_millis(10);
+pub(crate) const TIME_SLICE: Duration = Duration::from_millis(25);
 /// The CPU time of a request outside SQLite.
 const READ_OVERHEAD: Duration = Duration::from_micros(30);
 const WRITE_OVERHEAD: Duration = Duration::from_micros(100);
@@ -61,7 +61,7 @@ impl Default for Account {
             quota: QuotaBucket::default(),
             answers: None,
             short_cost: Duration::ZERO,
-            long_cost: TIME_SLICE / 4,
+            long_cost: TIME_SLICE / 10,
             long_fraction: 0.0,
             inline_paused_until: None,
         };

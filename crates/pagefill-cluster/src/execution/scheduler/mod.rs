@@ -85,7 +85,8 @@ impl Resource {
     pub fn get_capacity(self, core_count: u64) -> Capacity {
         let (tenant, server) = match self {
             Self::Turn => (TENANT_TURN_US * core_count, SERVER_TURN_US * core_count),
-            Self::Core => (core_count, core_count),
+            // One tenant can use every core, but a neighbour then shares one at once instead of waiting.
+            Self::Core => (core_count, core_count + core_count.div_ceil(8)),
             Self::Request => (1024, 8192),
             Self::ColdRequest => (768, 6144),
             Self::Thread => (128, 768),
@@ -243,7 +244,7 @@ impl Scheduler {
         let create_lane = |resource: Resource| {
             let (core_count, min_waiter_count) = match resource {
                 Resource::Turn => (worker_count, 128 * worker_count.min(4)),
-                _ => (core_count, 8 * core_count.min(8)),
+                _ => (core_count, 3 * core_count.min(16)),
             };
             Lane {
                 queue: FairQueue::new(resource.get_capacity(core_count as u64)),
