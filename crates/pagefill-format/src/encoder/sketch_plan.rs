@@ -62,22 +62,26 @@ impl TreeSample<'_> {
     fn choose_table_columns(&self, entries: &[SchemaEntry]) -> Option<ColumnMask> {
         let (mut mask, mut domains) = (
             find_key_columns(self.entry, entries),
-            Vec::<HashSet<_>>::new(),
+            Vec::<(HashSet<_>, usize)>::new(),
         );
-        let (mut has_key, mut row_count) = (false, 0);
-        for record in self.iter_records() {
-            row_count += 1;
-            for (index, column) in iter_columns(record).enumerate() {
-                has_key |= mask.contains(index) && column.serial_type != 0;
-                domains.resize_with(domains.len().max(index + 1), HashSet::new);
-                if domains[index].len() <= MAX_SMALL_DOMAIN_LENGTH {
-                    domains[index].insert((column.serial_type, column.bytes));
-                }
+        let mut has_key = false;
+        for (index, column) in self
+            .iter_records()
+            .flat_map(|record| iter_columns(record).enumerate())
+        {
+            has_key |= mask.contains(index) && column.serial_type != 0;
+            domains.resize_with(domains.len().max(index + 1), Default::default);
+            // Only the rows whose leaf holds the column count.
+            let (values, row_count) = &mut domains[index];
+            *row_count += 1;
+            if values.len() <= MAX_SMALL_DOMAIN_LENGTH {
+                values.insert((column.serial_type, column.bytes));
             }
         }
-        let max_length = MAX_SMALL_DOMAIN_LENGTH.min(row_count / MIN_ROWS_PER_SMALL_DOMAIN_VALUE);
-        for (index, domain) in domains.iter().enumerate() {
-            if domain.len() <= max_length {
+        for (index, (values, row_count)) in domains.iter().enumerate() {
+            if values.len()
+                <= MAX_SMALL_DOMAIN_LENGTH.min(row_count / MIN_ROWS_PER_SMALL_DOMAIN_VALUE)
+            {
                 mask.insert(index);
             }
         }
