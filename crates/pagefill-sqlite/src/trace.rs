@@ -33,6 +33,8 @@ const PLACEHOLDER_BUDGET_COST: usize = 2;
 /// Its run may cost this much, and `LIMITED_COST_PER_TRUE_LEAF` more for each leaf that it has really read.
 const INITIAL_LIMITED_COST: usize = 32;
 const LIMITED_COST_PER_TRUE_LEAF: usize = 3;
+/// The rows of one list often lie in neighbouring subtrees.
+const LIMITED_SUBTREE_COST: usize = 2;
 /// After so many true leaves it becomes a scan like any other.
 const MAX_LIMITED_LEAF_COUNT: usize = 96;
 /// Each edge may cause the read of a part.
@@ -243,13 +245,14 @@ impl Trace {
             true_leaf_count,
             scan,
         };
+        let is_limited = self.has_limit && true_leaf_count < MAX_LIMITED_LEAF_COUNT;
         let weight = if is_subtree { SUBTREE_SCAN_COST } else { 1 };
         match is_present {
             true => run.true_leaf_count += weight,
+            false if is_limited && is_subtree => run.cost += LIMITED_SUBTREE_COST,
             false => run.cost += weight,
         }
         run.scan.pages.extend((!is_present).then_some(page_number));
-        let is_limited = self.has_limit && true_leaf_count < MAX_LIMITED_LEAF_COUNT;
         if is_limited
             && run.cost > INITIAL_LIMITED_COST + true_leaf_count * LIMITED_COST_PER_TRUE_LEAF
         {
