@@ -1,5 +1,7 @@
 # Lookup hints
 
+[Leaf sketches](leaf-sketches.md) have replaced them.
+
 ## Problem
 
 On a standby, a cold read by index waited twice: for the index leaf, and then for the row. A list did too, a join three or four times, and an update twice before its commit. At 30 to 80 ms a round, the cold tenth of ordinary traffic decided the p99 of a rack loss. The standby meanwhile used 1.2 MB of the 8 MiB that it may have.
