@@ -521,6 +521,8 @@ class BackendTest(DjangoTestCase):
     def test_lost_transaction_commits_no_part(self) -> None:
         with self.assertRaisesRegex(OperationalError, "ABORTED"), transaction.atomic():
             self.add_amount("a", -50)
+            # A replay on the next owner gets another result.
+            connections["default"].cursor().execute("SELECT random()")
             self.cluster.kill_server(self.owner)
             self.addCleanup(self.cluster.start_server, self.owner, self.serve_flags)
             for _ in range(2):

@@ -22,6 +22,8 @@ pub struct Sender {
     pub is_native: bool,
     /// The client's own `Idempotency-Key`.
     pub key: Option<Bytes>,
+    /// The client's own deadline. It applies if it precedes the configuration's timeout.
+    pub deadline: Option<Instant>,
 }
 
 impl Sender {
@@ -29,6 +31,9 @@ impl Sender {
         let name = concat!("pagefill-proxy/", env!("CARGO_PKG_VERSION"));
         let mut config = (config.clone()).with_token(self.token.as_deref().unwrap_or_default())?;
         config.client_name = self.is_native.then(|| HeaderValue::from_static(name));
+        if let Some(deadline) = self.deadline {
+            config.timeout = config.timeout.min(deadline - Instant::now());
+        }
         Ok(config)
     }
 }
@@ -44,6 +49,7 @@ pub struct Response {
 /// `COMMIT` that succeeded elsewhere would look like a lost transaction, which is then replayed.
 pub struct RelayedStream {
     session: Session,
+    config: Config,
     inspect_baton: BatonInspector,
 }
 
@@ -58,6 +64,7 @@ impl RelayedStream {
         let session = Session::new(client.create_router(config), baton);
         Self {
             session,
+            config: config.clone(),
             inspect_baton,
         }
     }
@@ -91,7 +98,7 @@ impl RelayedStream {
 
     async fn send_payload(&mut self, payload: Payload, sender: &Sender) -> Result<Response> {
         let session = &mut self.session;
-        session.router.config = sender.apply(&session.router.config)?;
+        session.router.config = sender.apply(&self.config)?;
         let mut state = session.get_state().clone();
         let mut effects =
             Effects::predict_payload(session.get_facts(), &payload, &mut state.stored_sql);
@@ -118,7 +125,7 @@ impl RelayedStream {
     /// Returns the tenant as SQL text.
     pub async fn fetch_dump(&mut self, sender: &Sender) -> Result<Response> {
         let router = &mut self.session.router;
-        router.config = sender.apply(&router.config)?;
+        router.config = sender.apply(&self.config)?;
         let (request, deadline) = (Request::dump(), Instant::now() + router.config.timeout);
         let reply = router
             .send_request(&request, None, Safety::default(), deadline)

@@ -18,6 +18,8 @@ use crate::request::Request;
 use crate::{Config, ErrorKind};
 
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
+/// No copy is this long on its way, so a settlement that keeps failing blocks requests no longer.
+const MAX_UNSETTLED_DURATION: Duration = Duration::from_secs(600);
 
 pub(super) struct UnsettledRequest {
     /// Has the token of the original request.
@@ -25,6 +27,7 @@ pub(super) struct UnsettledRequest {
     request: Request,
     body: Bytes,
     key: Key,
+    abandoned_at: Instant,
 }
 
 impl Router {
@@ -42,6 +45,7 @@ impl Router {
             request: request.clone(),
             body,
             key,
+            abandoned_at: Instant::now(),
         });
         if may_commit {
             (self.tenant.lock_state().unsettled_requests).push(unsettled.clone());
@@ -74,6 +78,7 @@ impl Router {
             // After any other error, as for an expired token or key, no later attempt can succeed.
             Err(Failure { error, remedy, .. })
                 if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Timeout)
+                    && unsettled.abandoned_at.elapsed() < MAX_UNSETTLED_DURATION
                     && !matches!(remedy, Some(Remedy::OmitKey | Remedy::ReplaceKey)) =>
             {
                 return Err(Failure::not_run(error));
