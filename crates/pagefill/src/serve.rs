@@ -17,6 +17,7 @@ use pagefill_server::{
 use pagefill_store::{Store, StoreOptions};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::listen::TlsOptions;
 use crate::process::StopSignals;
 
 /// Finest between one store round trip and the failover target of 200 ms.
@@ -68,27 +69,8 @@ struct SecurityOptions {
     #[arg(long, env = "PAGEFILL_NO_AUTH", value_parser = BoolishValueParser::new())]
     no_auth: bool,
 
-    /// PEM certificate chain for --listen
-    #[arg(
-        long,
-        env = "PAGEFILL_TLS_CERT",
-        value_name = "FILE",
-        requires = "tls_key"
-    )]
-    tls_cert: Option<PathBuf>,
-
-    /// PEM private key of --tls-cert
-    #[arg(
-        long,
-        env = "PAGEFILL_TLS_KEY",
-        value_name = "FILE",
-        requires = "tls_cert"
-    )]
-    tls_key: Option<PathBuf>,
-
-    /// Allow plain HTTP on a non-loopback --listen, behind a proxy that terminates TLS
-    #[arg(long, env = "PAGEFILL_NO_TLS", value_parser = BoolishValueParser::new())]
-    no_tls: bool,
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 impl SecurityOptions {
@@ -124,19 +106,6 @@ impl SecurityOptions {
         };
         Ok((Arc::new(keys), authenticator))
     }
-
-    fn bind_listener(&self, listen: SocketAddr) -> Result<Listener> {
-        match self.tls_cert.as_deref().zip(self.tls_key.as_deref()) {
-            Some((certificate_path, key_path)) => {
-                Listener::bind(listen)?.with_tls(certificate_path, key_path)
-            }
-            None if self.no_tls || listen.ip().is_loopback() => Listener::bind(listen),
-            None => bail!(
-                "--listen {listen} would carry tokens and data in plain text: pass --tls-cert and \
-                 --tls-key, or --no-tls behind a proxy that terminates TLS"
-            ),
-        }
-    }
 }
 
 impl ServeArgs {
@@ -149,7 +118,7 @@ impl ServeArgs {
         let (keys, authenticator) = self
             .security
             .load_credentials(self.listen, self.node.peer_listen)?;
-        let listener = self.security.bind_listener(self.listen)?;
+        let listener = self.security.tls.bind_listener(self.listen)?;
         if self.node.advertise_url.is_none() {
             self.node.advertise_url =
                 derive_client_url(&listener.get_url()?, self.listen, &self.node);

@@ -55,7 +55,10 @@ impl BufferedBackend {
         let backend = match &self.upstream {
             Upstream::Local(backend) => backend,
             Upstream::Proxy(proxy, sender) => {
-                let sender = sender.lock().clone();
+                let sender = Sender {
+                    deadline: grant.deadline,
+                    ..sender.lock().clone()
+                };
                 return Ok((
                     Box::pin(proxy.send_pipeline(tenant, request, &sender)).await?,
                     None,

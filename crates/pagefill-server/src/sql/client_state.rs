@@ -32,6 +32,7 @@ impl ClientState {
                 token: get_bearer_token(headers).map(str::to_owned),
                 is_native: headers.contains_key(CLIENT_HEADER),
                 key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())),
+                deadline: None,
             };
             *sender = Arc::new(value.into());
         }

@@ -118,7 +118,8 @@ impl BackendStream {
         grant: Grant,
     ) -> Result<Cursor, ApiError> {
         if let Upstream::Proxy(proxy, sender) = &self.backend.upstream {
-            let (baton, sender) = (self.baton.clone(), sender.lock().clone());
+            let (baton, mut sender) = (self.baton.clone(), sender.lock().clone());
+            sender.deadline = grant.deadline;
             let batch = match request {
                 StreamRequest::SpoolBatch { batch } => Some(batch),
                 _ => None,

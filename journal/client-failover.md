@@ -1,0 +1,33 @@
+# Failover in the client core
+
+## Problem
+
+In `rack-loss`, 8% of first requests failed because their entry server was lost. A silent server cost the 60 s timeout, a write in flight ended in `OUTCOME_UNKNOWN`, and every open transaction failed.
+
+## Decisions
+
+- **Three layers.** `routing` delivers one request at most once. `session` keeps one stream alive by restoring its settings and replaying its transaction. The driver's `stream` and the proxy's `relay` are thin on that.
+- **Ping, then ask a member, then hedge.** A hedge on a timer would send every `bucket` write (50 ms) twice. A hedge that the standby declines would carry the body, once for each request. A ping and a question are small, and all requests to a server share them. The question goes over the members' control lane, which load does not delay, and it starts the standby's takeover clock early. None of the alternatives was built.
+- **Verify an advertised address without a token, in the background.** That one rule covers NAT, firewalls, certificates, and another cluster at the same private address, and no request waits for it. The cluster id in each request covers an address that is reused later.
+- **Replay one request at a time.** One merged pipeline would let run-ahead fetch all pages together. But if an early request ends the transaction only in the replay, as `OR ROLLBACK` can, the later ones would commit by themselves. For the same reason a request that can commit or end the transaction makes it unreplayable.
+- **Hash the response's bytes after the baton.** That includes row counts, rowids and errors, and the proxy never parses rows. A replay on a server of another release can mismatch, which is only an error.
+- **No replay after the idle timeout.** It would be correct, but a program that idles in a transaction would pass every test and fail only under contention.
+- **The proxy issues its own batons.** With the server's, a client that sent `COMMIT` to a server and then repeated it through the proxy would get it replayed and applied twice.
+- **The proxy is the server's router with another upstream,** so v1, cursors, WebSockets and the refusal of drivers exist once. It puts `baton` last in a body, as a relayed request could otherwise match a refused driver.
+- **`pagefill-knex` uses the proxy.** A second implementation of keys and replay in JavaScript would be a second place for a loss.
+- **Keys come from the operating system.** A generator in the process gives the children of a `fork` equal keys, and an equal write would count as a repeat.
+- **Heartbeats only on multi-threaded runtimes.** A blocking connection runs no task between calls.
+
+## HAProxy
+
+- HAProxy adds an `Idempotency-Key` and rewrites the path to the keyed one, so `retry-on empty-response` is safe.
+- Without `option http-buffer-request`, 1 to 4 of 8 writes in flight got a 502 in most runs: a request whose body arrives in a second packet is not repeated. With it none did in five runs, also for a frozen server.
+- `shutdown-sessions` on `/health` would end the requests of every draining server, so the check is `/ping`. With `fall 2` at 50 ms it also ended requests that were still connecting to a stopping server.
+- The refusal of a repeated request is turned into `OUTCOME_UNKNOWN`, since it says nothing about the first copy.
+
+## Wrong guesses
+
+- A cursor's first line does not start with its baton: `serde_json` sorts the keys.
+- Two temporaries of one mutex in one expression deadlocked the first ping that was late.
+- The delivery's nested futures exceeded the compiler's recursion limit in a caller's `spawn`. It is boxed.
+- The first design missed a server that answers its clients but is cut off from its peers. A request that waits asks the members too.
