@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use pagefill_format::{
@@ -18,14 +21,18 @@ use pagefill_store::Priority;
 use parking_lot::Mutex;
 
 use super::{Layer, SectionDownload};
-use crate::StorageError;
+use crate::{StorageError, reads::coalesce_ranges};
+
+/// Neighbouring trees are downloaded together up to this size.
+const MAX_SHARED_DOWNLOAD_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct LocalSketches {
     /// Empty if the layer has no sketches.
     directory: OnceLock<Arc<SketchDirectory>>,
-    /// `None` until trees have been chosen.
-    roots: Mutex<Option<BTreeSet<PageNumber>>>,
+    roots: Mutex<BTreeSet<PageNumber>>,
+    /// Whether `keep_sketches` has ever finished.
+    is_chosen: AtomicBool,
 }
 
 /// Returns the indexes of the blocks that hold `range` of the stream.
@@ -106,7 +113,7 @@ impl Layer {
     }
 
     pub fn has_local_sketches(&self, root: PageNumber) -> bool {
-        (self.local_sketches.roots.lock().as_ref()).is_some_and(|roots| roots.contains(&root))
+        self.local_sketches.roots.lock().contains(&root)
     }
 
     pub fn measure_local_sketches(&self) -> u64 {
@@ -121,7 +128,7 @@ impl Layer {
     /// Returns whether `download_index` and `keep_sketches` have both run.
     pub fn has_local_sections(&self) -> bool {
         self.is_index_local()
-            && (self.sketches.range.is_empty() || self.local_sketches.roots.lock().is_some())
+            && (self.sketches.range.is_empty() || self.local_sketches.is_chosen.load(Relaxed))
     }
 
     /// Makes the local sketches those of the trees with `roots`.
@@ -130,27 +137,35 @@ impl Layer {
         roots: &BTreeSet<PageNumber>,
         download: SectionDownload<'_>,
     ) -> Result<(), StorageError> {
-        let mut local_roots = self.local_sketches.roots.lock().clone().unwrap_or_default();
-        let (kept_trees, other_trees): (Vec<_>, Vec<_>) = self
+        let local_roots = &self.local_sketches.roots;
+        for tree in self
             .iter_sketched_trees()
-            .partition(|tree| roots.contains(&tree.root));
-        for tree in other_trees
-            .iter()
-            .filter(|tree| local_roots.remove(&tree.root))
+            .filter(|tree| !roots.contains(&tree.root))
         {
-            // The first and last block may also hold another tree.
-            let indexes = locate_blocks(&tree.stream_range);
-            let range = self.get_sketch_range(indexes.start + 1..indexes.end.saturating_sub(1));
-            self.sketches.discard_range(range).await;
+            if local_roots.lock().remove(&tree.root) {
+                // The first and last block may also hold another tree.
+                let indexes = locate_blocks(&tree.stream_range);
+                let range = self.get_sketch_range(indexes.start + 1..indexes.end.saturating_sub(1));
+                self.sketches.discard_range(range).await;
+            }
         }
-        let new_trees = kept_trees
-            .into_iter()
-            .filter(|tree| local_roots.insert(tree.root));
-        let ranges = new_trees.map(|tree| self.get_sketch_range(locate_blocks(&tree.stream_range)));
-        for range in crate::reads::coalesce_ranges(ranges.collect(), 0, u64::MAX) {
-            self.download_range(&self.sketches, range, download).await?;
+        let locate_tree =
+            |tree: &SketchedTree| self.get_sketch_range(locate_blocks(&tree.stream_range));
+        let is_new = |tree: &&SketchedTree| {
+            roots.contains(&tree.root) && !self.has_local_sketches(tree.root)
+        };
+        let new_trees = Vec::from_iter(self.iter_sketched_trees().filter(is_new));
+        let ranges = new_trees.iter().copied().map(locate_tree).collect();
+        // A tree is usable once it is there, and a failure does not repeat its download.
+        for range in coalesce_ranges(ranges, 0, MAX_SHARED_DOWNLOAD_BYTES) {
+            (self.download_range(&self.sketches, range.clone(), download)).await?;
+            let is_copied = |tree: &&&SketchedTree| {
+                let Range { start, end } = locate_tree(tree);
+                range.start <= start && end <= range.end
+            };
+            (local_roots.lock()).extend(new_trees.iter().filter(is_copied).map(|tree| tree.root));
         }
-        *self.local_sketches.roots.lock() = Some(local_roots);
+        self.local_sketches.is_chosen.store(true, Relaxed);
         Ok(())
     }
 
