@@ -9,7 +9,7 @@ use pagefill_store::Priority;
 use tokio::time::Instant;
 
 use crate::{
-    error::RequestError,
+    error::{ErrorKind, RequestError},
     execution::Executor,
     message::{Pipeline, Reply, route::Route},
     replication::replica::Replica,
@@ -37,14 +37,24 @@ impl Executor {
     async fn open_for_read(&self, tenant: &TenantName) -> Result<Arc<Replica>, RequestError> {
         let (replicas, name) = (self.replicas.clone(), tenant.clone());
         let is_open = move || replicas.find_replica(&name).is_some();
-        let _admission = self
+        let admission = self
             .process
             .repair_budget
             .admit_open(tenant, is_open)
             .await?;
-        self.replication
-            .open_replica(tenant, Priority::Urgent)
-            .await
+        // An open that has begun outlives the read, or clients with short deadlines would never finish one.
+        let (replication, tenant) = (self.replication.clone(), tenant.clone());
+        let open = self.process.spawn(async move {
+            (
+                replication.open_replica(&tenant, Priority::Urgent).await,
+                admission,
+            )
+                .0
+        });
+        (open.await.ok().flatten()).unwrap_or_else(|| {
+            Err(ErrorKind::Unavailable
+                .with_message("the server stopped while it opened the tenant"))
+        })
     }
 
     pub async fn handle_read(

@@ -96,7 +96,11 @@ impl Node {
             TenantRequest::Read {
                 pipeline,
                 known_route,
-            } => self.answer_read(tenant, pipeline, known_route).await?,
+            } => tokio::select! {
+                biased;
+                reply = self.answer_read(tenant, pipeline, known_route) => reply?,
+                () = lease.wait_for_abandonment() => Reply::Refused,
+            },
             TenantRequest::Execute { pipeline, attempt } => {
                 (self.answer_attempt(tenant, pipeline, attempt, None, lease)).await?
             }

@@ -5,6 +5,7 @@ pub(crate) mod inbound;
 mod notice_probe;
 mod outage;
 mod pings;
+mod read_call;
 pub(crate) mod request_lease;
 
 use std::{

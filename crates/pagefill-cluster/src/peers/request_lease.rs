@@ -267,7 +267,7 @@ impl RequestLease {
     }
 
     /// Returns once the lease is cancelled, or the connections of all attempts have closed.
-    async fn wait_for_abandonment(&self) {
+    pub async fn wait_for_abandonment(&self) {
         let is_abandoned = |state: &LeaseState| state.lease.is_abandoned();
         _ = self.state.subscribe().wait_for(is_abandoned).await;
     }

@@ -118,7 +118,11 @@ impl Router {
         request: Request,
         sql: Option<&TrackedSql<'_>>,
     ) -> Result<Reply, CallError> {
-        let call = pin!(self.peers.call(peer, request));
+        let is_read = matches!(&request, Request::Tenant(_, request) if matches!(**request, TenantRequest::Read { .. }));
+        let call = pin!(match is_read {
+            true => self.peers.call_read(peer, request).left_future(),
+            false => self.peers.call(peer, request).right_future(),
+        });
         let Some(sql) = sql else {
             return call.await;
         };

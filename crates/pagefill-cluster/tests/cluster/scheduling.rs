@@ -184,3 +184,29 @@ async fn cpu_quota_refuses_only_its_tenant_and_spares_the_lock_holder() {
     nodes[0].tenants.set_cpu_quota(&tenant, None).await.unwrap();
     assert_row_count(&nodes[0], &tenant, 1).await;
 }
+
+/// Otherwise the read would keep the only blocking thread until the statement timeout of 30 s.
+#[test]
+fn forwarded_read_whose_client_has_left_frees_its_thread() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder
+        .enable_all()
+        .max_blocking_threads(1)
+        .build()
+        .unwrap();
+    runtime.block_on(async {
+        let directory = tempfile::tempdir().unwrap();
+        let (_network, nodes) = start_cluster(directory.path(), 2).await;
+        let tenant = create_tenant(&nodes[0], "app").await;
+        for node in &nodes {
+            let endless_read = ENDLESS_WRITE.trim_start_matches("INSERT INTO item");
+            let read = execute_sql(node, &tenant, endless_read);
+            timeout(Duration::from_millis(500), read).await.unwrap_err();
+            let next_job = tokio::task::spawn_blocking(|| ());
+            timeout(Duration::from_secs(20), next_job)
+                .await
+                .unwrap()
+                .unwrap();
+        }
+    });
+}
