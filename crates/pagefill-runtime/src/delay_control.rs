@@ -11,6 +11,8 @@ use tokio::time::Instant;
 const TARGET_DELAY: Duration = Duration::from_millis(35);
 /// Once a queue that was empty has passed the target, it accepts requests for this much longer.
 const BURST_INTERVAL: Duration = Duration::from_millis(30);
+/// For this long after a refusal, a queue that passes the target has no burst, but the same overload.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
 /// For each refused arrival, one request of the burst that has waited this long is dropped.
 const MAX_DELAY: Duration = Duration::from_millis(75);
@@ -28,6 +30,7 @@ pub struct DelayControl {
     /// The last grant, or the arrival at an empty queue.
     service_start: Option<Instant>,
     over_target_since: Option<Instant>,
+    last_refusal: Option<Instant>,
     /// The requests that were accepted over the target, less those that have been dropped or may be.
     burst_count: usize,
     drop_credit: usize,
@@ -43,6 +46,7 @@ impl DelayControl {
             service_time,
             service_start: None,
             over_target_since: None,
+            last_refusal: None,
             burst_count: 0,
             drop_credit: 0,
         }
@@ -65,6 +69,9 @@ impl DelayControl {
         }
         if now - *self.over_target_since.get_or_insert(now) < BURST_INTERVAL
             && delay < MAX_BURST_DELAY
+            && self
+                .last_refusal
+                .is_none_or(|time| now - time > OVERLOAD_MEMORY)
         {
             self.burst_count += 1;
             return Ok(());
@@ -72,6 +79,7 @@ impl DelayControl {
         if self.burst_count > 0 {
             (self.burst_count, self.drop_credit) = (self.burst_count - 1, self.drop_credit + 1);
         }
+        self.last_refusal = Some(now);
         Err(delay)
     }
 

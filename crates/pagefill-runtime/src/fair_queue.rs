@@ -85,6 +85,10 @@ impl<W> FairQueue<W> {
         }
     }
 
+    pub fn count_used_units(&self) -> u64 {
+        self.used_count
+    }
+
     pub fn count_waiters(&self) -> usize {
         self.waiter_count
     }

@@ -37,7 +37,9 @@ pub fn record_event(kind: &str, details: fmt::Arguments) {
     tracing::info!("{line}");
     SUMMARY.with_borrow_mut(|summary| {
         let seed = summary.digest ^ get_time().as_nanos() as u64;
-        summary.digest = xxh3_64_with_seed(line.as_bytes(), seed);
+        // An error can name a file in the run's directory, whose name is random.
+        let stable_text = line.split("/pagefill-sim-").next().unwrap_or_default();
+        summary.digest = xxh3_64_with_seed(stable_text.as_bytes(), seed);
         *summary.counts.entry(kind.to_owned()).or_default() += 1;
     });
 }

@@ -32,7 +32,7 @@ const TENANT_TURN_US: u64 = 150;
 const SERVER_TURN_US: u64 = 2000;
 /// No request has arrived for this long, so the runtime has no backlog.
 const IDLE_GAP: Duration = Duration::from_micros(500);
-/// A statement that is stuck in a function or in the disk keeps its core for at most this long.
+/// A statement that is stuck in a function or in the disk loses its core after one or two such periods.
 const CORE_LEASE_DURATION: Duration = Duration::from_millis(100);
 /// A tenant that fills a queue gets its refusals this late, which paces clients that retry at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(8);
@@ -174,6 +174,7 @@ pub(crate) struct Permit {
     tenant: TenantId,
     unit_count: u64,
     generation: u64,
+    period: u64,
 }
 
 impl Drop for Permit {
@@ -183,6 +184,9 @@ impl Drop for Permit {
             let lane = &mut lanes[self.resource as usize];
             if lane.generation == self.generation {
                 lane.queue.release_units(self.tenant, self.unit_count);
+                if lane.period != self.period {
+                    lane.old_unit_count -= self.unit_count;
+                }
                 scheduler.grant_waiters(lanes, self.resource);
             }
         }
@@ -200,12 +204,16 @@ struct Lane {
     delay_control: DelayControl,
     /// Counts the calls of `release_all_units`.
     generation: u64,
+    /// Counts the lease periods of cores.
+    period: u64,
+    /// The units that have been held since before this period.
+    old_unit_count: u64,
     last_arrival: Instant,
 }
 
 impl Lane {
     fn release_all_units(&mut self) {
-        self.generation += 1;
+        (self.generation, self.old_unit_count) = (self.generation + 1, 0);
         self.queue.release_all_units();
     }
 
@@ -250,6 +258,8 @@ impl Scheduler {
                 queue: FairQueue::new(resource.get_capacity(core_count as u64)),
                 delay_control: DelayControl::new(core_count, min_waiter_count),
                 generation: 0,
+                period: 0,
+                old_unit_count: 0,
                 last_arrival: Instant::now(),
             }
         };
@@ -268,6 +278,7 @@ impl Scheduler {
             tenant: demand.tenant,
             unit_count: demand.unit_count,
             generation: lane.generation,
+            period: lane.period,
         }
     }
 
@@ -428,8 +439,15 @@ impl Scheduler {
         loop {
             self.core_awaited.notified().await;
             while self.has_waiters(Resource::Core) {
+                {
+                    let lane = &mut self.lanes.lock()[Resource::Core as usize];
+                    (lane.period, lane.old_unit_count) =
+                        (lane.period + 1, lane.queue.count_used_units());
+                }
                 sleep(CORE_LEASE_DURATION).await;
-                self.revoke_permits(Resource::Core);
+                if self.lanes.lock()[Resource::Core as usize].old_unit_count > 0 {
+                    self.revoke_permits(Resource::Core);
+                }
             }
         }
     }
