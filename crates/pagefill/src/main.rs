@@ -12,6 +12,7 @@ mod import;
 mod listen;
 mod local_cluster;
 mod log_queue;
+mod metrics;
 mod operate;
 mod output;
 mod process;

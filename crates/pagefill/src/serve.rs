@@ -3,12 +3,10 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use clap::builder::BoolishValueParser;
-use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use pagefill_cluster::{KeySource, Node, NodeOptions, resolve_address};
 use pagefill_server::{
     AppState, Authenticator, KeyFile, Listener, RootKey, ServerKeys, build_admin_router,
@@ -18,14 +16,8 @@ use pagefill_store::{Store, StoreOptions};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::listen::TlsOptions;
+use crate::metrics::install_metrics_recorder;
 use crate::process::StopSignals;
-
-/// Finest between one store round trip and the failover target of 200 ms.
-const DURATION_BUCKETS: [f64; 17] = [
-    0.0005, 0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5, 10.0, 60.0,
-    600.0,
-];
-const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct ServeArgs {
@@ -205,19 +197,4 @@ fn reload_on_hangup(
             }
         }
     }
-}
-
-fn install_metrics_recorder() -> Result<PrometheusHandle> {
-    let handle = PrometheusBuilder::new()
-        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &DURATION_BUCKETS)?
-        .install_recorder()?;
-    // Samples accumulate until upkeep or a scrape folds them into buckets.
-    let upkeep_handle = handle.clone();
-    tokio::spawn(async move {
-        loop {
-            tokio::time::sleep(METRICS_UPKEEP_INTERVAL).await;
-            upkeep_handle.run_upkeep();
-        }
-    });
-    Ok(handle)
 }
