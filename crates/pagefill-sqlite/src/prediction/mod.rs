@@ -18,6 +18,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
+use pagefill_format::PageNumber;
 use pagefill_hrana::{StreamRequest, Value, lexer::StatementKind};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -41,6 +42,8 @@ const MAX_CONCURRENT_PASS_COUNT: usize = 2;
 /// How many predictions may lie between a real statement and a predicted one.
 const MAX_DEPTH: usize = 4;
 const MAX_ROUND_COUNT: usize = 4;
+/// What a missing interior page is charged, as it is read together with its leaves.
+const SUBTREE_BYTES: u64 = 256 << 10;
 /// The profile is stale after this many new runs, or after a quarter of all earlier ones if that is more.
 const MIN_RUNS_PER_UPDATE: u32 = 16;
 
@@ -263,9 +266,13 @@ impl Predictor {
             }
             pages.extend(misses.siblings.values().flatten());
             pages.retain(|page| !volume.is_being_read(*page));
+            let estimate_bytes = |page: &PageNumber| match volume.is_subtree_root(*page) {
+                true => SUBTREE_BYTES,
+                false => volume.page_size.get() as u64,
+            };
             let (hash, byte_count) = (
                 prediction.compute_hash(),
-                volume.page_size.to_byte_count(pages.len() as u64),
+                pages.iter().map(estimate_bytes).sum(),
             );
             (self.state.lock().budget.charge_statement(hash, byte_count)).then_some(())?;
             tracing::trace!(tenant = %volume.get_tenant(), shape_id = prediction.shape_id, depth, byte_count, "predicted statement");
