@@ -16,6 +16,8 @@ const STATEMENTS_PER_AGING: u32 = 8192;
 const MIN_SUPPORT: f32 = 0.05;
 /// A rule is followed if this share of its predictions is expected to be right.
 const MIN_CONFIDENCE: f32 = 0.3;
+/// A context that has occurred in this share of a shape's runs decides without the overall support.
+const MIN_CONTEXT_SHARE: f32 = 0.2;
 const MAX_CONTEXTS_PER_RULE: usize = 16;
 /// The most statements that one rule predicts, one for each row.
 const MAX_FAN_OUT: usize = 32;
@@ -75,7 +77,10 @@ impl Rule {
                     *id == context.rule_id && *support >= MIN_CONFIDENCE * context.count
                 })
         };
-        self.support >= MIN_CONFIDENCE * run_count || contexts.iter().any(is_likely_in)
+        // A shape can serve several purposes, and a frequent context tells which one this run has.
+        let is_frequent = |context: &Context| context.count >= MIN_CONTEXT_SHARE * run_count;
+        (!contexts.iter().any(is_frequent) && self.support >= MIN_CONFIDENCE * run_count)
+            || contexts.iter().any(is_likely_in)
     }
 
     fn halve_counts(&mut self) {

@@ -185,6 +185,29 @@ async fn rare_sequence_is_predicted_from_its_second_statement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn successor_of_a_shared_shape_is_predicted_only_in_its_own_context() {
+    let fixture = Fixture::new(SCHEMA).await;
+    // Both orders are read by one shape, and only the second is followed by its product.
+    let read_orders = async |client: &mut Client, key: i64| {
+        let rows = client
+            .execute_sql("SELECT ? + 5000, ? + 15000", &[key, key])
+            .await;
+        client.read_order(rows[0][0]).await;
+        client.read_order(rows[0][1]).await;
+        let sql = "SELECT length(name) FROM products WHERE id = ?";
+        client.execute_sql(sql, &[rows[0][1]]).await;
+    };
+    let owner = fixture.open_standby(false).await;
+    for key in [1111, 2222, 3333] {
+        read_orders(&mut Client::new(&owner), key).await;
+    }
+    let mut client = Client::new(&open_standby_of(&fixture, &owner).await);
+    fixture.backend.stall_next_ranges(0);
+    read_orders(&mut client, 4567).await;
+    assert_eq!((client.miss_count, fixture.backend.count_ranges()), (0, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn predicted_write_in_a_transaction_fetches_its_pages_and_changes_nothing() {
     let fixture = Fixture::new(SCHEMA).await;
     let owner = fixture.open_standby(false).await;
