@@ -1,5 +1,5 @@
 //! Counts the store round trips and bytes of a tenant's next request, after its owner has served a
-//! history and passed its profile to the standby. It runs in virtual time, so load changes nothing.
+//! history and passed its profile to the standby. It runs in virtual time, so load changes little.
 //!
 //! The store sends no duplicates, writes are rolled back, and every answer is checked.
 
@@ -8,7 +8,7 @@ mod aging;
 #[path = "round_trips/store.rs"]
 mod store;
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -128,6 +128,17 @@ impl Replica {
     }
 }
 
+/// Virtual time stands still while a blocking thread runs, even if that waits for the store.
+async fn advance_stalled_clock() -> Infallible {
+    const STEP: Duration = Duration::from_millis(10);
+    loop {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(|| (std::thread::sleep(STEP), sender.send(())));
+        _ = receiver.await;
+        tokio::time::advance(STEP).await;
+    }
+}
+
 impl Execute for Replica {
     async fn execute_statements(
         &mut self,
@@ -164,7 +175,8 @@ impl Execute for Replica {
             database.release_connection(connection);
             anyhow::Ok(execution.results)
         });
-        let response = json!({"baton": null, "base_url": null, "results": execution.await?});
+        let results = tokio::select! { biased; results = execution => results?, never = advance_stalled_clock() => match never {} };
+        let response = json!({"baton": null, "base_url": null, "results": results});
         (self.database.predictor).observe_response(
             observation,
             response.to_string().as_bytes(),

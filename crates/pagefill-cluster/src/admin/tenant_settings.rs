@@ -34,7 +34,7 @@ fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
 }
 
 impl TenantCommands {
-    fn check_standby_cache_percent(
+    async fn check_standby_cache_percent(
         &self,
         percent: StandbyCachePercent,
     ) -> Result<(), RequestError> {
@@ -42,9 +42,17 @@ impl TenantCommands {
             "standby_cache_percent",
             percent != StandbyCachePercent::DEFAULT,
         )
+        .await
     }
 
-    fn check_write_version(&self, setting: &str, is_set: bool) -> Result<(), RequestError> {
+    async fn check_write_version(&self, setting: &str, is_set: bool) -> Result<(), RequestError> {
+        if is_set && self.versions.get_write_version() < SETTINGS_WRITE_VERSION {
+            // A new or newly upgraded cluster would raise it only at its next listing.
+            let listing = self.registry.read_records().await;
+            let listing = listing.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+            let result = self.versions.raise_write_version(&listing).await;
+            result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
+        }
         let write_version = self.versions.get_write_version();
         if is_set && write_version < SETTINGS_WRITE_VERSION {
             return Err(ErrorKind::Unavailable.with_message(format!(
@@ -62,8 +70,10 @@ impl TenantCommands {
         settings: InitialSettings,
     ) -> Result<(), RequestError> {
         check_size_quota(settings.size_quota_bytes)?;
-        self.check_standby_cache_percent(settings.standby_cache_percent)?;
-        self.check_write_version("cpu_quota", settings.cpu_quota.is_some())?;
+        self.check_standby_cache_percent(settings.standby_cache_percent)
+            .await?;
+        self.check_write_version("cpu_quota", settings.cpu_quota.is_some())
+            .await?;
         match seed {
             Some((source, target)) => {
                 fork_tenant_with_settings(&self.process.store, source, tenant, *target, settings)
@@ -178,7 +188,8 @@ impl TenantCommands {
         tenant: &TenantName,
         cpu_quota: Option<CpuQuota>,
     ) -> Result<(), RequestError> {
-        self.check_write_version("cpu_quota", cpu_quota.is_some())?;
+        self.check_write_version("cpu_quota", cpu_quota.is_some())
+            .await?;
         (TenantBucket::new(&self.process.store, tenant).set_cpu_quota(cpu_quota)).await?;
         self.announce_manifest(tenant, "the CPU quota", false).await
     }
@@ -189,7 +200,7 @@ impl TenantCommands {
         tenant: &TenantName,
         percent: StandbyCachePercent,
     ) -> Result<(), RequestError> {
-        self.check_standby_cache_percent(percent)?;
+        self.check_standby_cache_percent(percent).await?;
         (TenantBucket::new(&self.process.store, tenant).set_standby_cache_percent(percent)).await?;
         self.announce_manifest(tenant, "standby_cache_percent", false)
             .await

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use futures::future::join_all;
-use pagefill_testkit::{Cluster, HranaClient, HranaError};
+use pagefill_testkit::{AdminClient, Cluster, HranaClient, HranaError};
 use serde_json::{Value, json};
 
 use crate::fixture::{
@@ -345,4 +345,34 @@ async fn invalid_quota_is_an_argument_error() {
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(2), "{stderr}");
     assert!(stderr.contains(r#"invalid size quota "abc""#), "{stderr}");
+}
+
+#[tokio::test]
+async fn standby_cache_is_shown_and_set_and_refuses_other_values_than_0_to_100() {
+    let (_fixture, cluster) = start_with_tenants(1, "bucket").await;
+    for (arguments, expected) in [("", 5), (" 25%", 25), ("", 25), (" 0", 0), (" 100", 100)] {
+        let status = run_json(&cluster, &format!("standby-cache acme{arguments}")).await;
+        assert_eq!(status["standby_cache_percent"], expected);
+    }
+    let admin = AdminClient::new(&cluster.servers[0].url());
+    for value in [json!(101), json!(-1), json!(2.5), json!("half")] {
+        let command = build_command(&cluster, &format!("standby-cache acme {value}"));
+        let update = admin.update_tenant("acme", json!({"standby_cache_percent": value}));
+        let api_error = format!("{:#}", update.await.unwrap_err());
+        assert!(api_error.contains("from 0 to 100"), "{api_error}");
+        let output = tokio::process::Command::from(command)
+            .output()
+            .await
+            .unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("from 0 to 100"),
+            "{output:?}"
+        );
+    }
+    let reset = admin.update_tenant("acme", json!({"standby_cache_percent": null}));
+    reset.await.unwrap();
+    assert_eq!(
+        run_json(&cluster, "standby-cache acme").await["standby_cache_percent"],
+        5
+    );
 }
