@@ -52,6 +52,11 @@ Four were written after the design worked: wide `WITHOUT ROWID` rows with 4 and 
 | 1,000 scattered rows were read with all gaps of up to 64 KiB | The gaps add up to the rows' own size at most | 18.8; 5.8 MB, in 326; 668 requests |
 | A statement with a `LIMIT` looked like a scan | Its run of misses is 32 leaves, plus 3 for each true one | A list from the bucket alone: 14 to 18; 3 to 3.6 MB |
 
+## In a cluster
+In a small `rack-loss` with run-ahead's trace, sketches covered every missed leaf in 92% of 13,027 passes that had any. The machine was overloaded, so its latencies say little.
+
+The trace showed two passes for one request, 17 to 37 ms apart. A standby starts a prefetch beside its call to the witness, and drops it when that is answered, which is often during the first pass. Its result is now fetched all the same. That gain was not timed.
+
 ## Wrong guesses
 - A range took 114 round trips, and I blamed the placeholders. Much of it was the harness: the store client had learned a latency of zero while it loaded the standby, and took 80 ms for congestion.
 - The first rule for `LIMIT` counted a missing subtree as 24 leaves. Lists from the bucket alone then took up to 8 round trips.

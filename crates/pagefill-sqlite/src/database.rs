@@ -222,7 +222,7 @@ impl Database {
             && self.volume.count_missing_pages() > 0
         {
             let started_at = Instant::now();
-            let misses = self.run_ahead.run_pass(workload).await;
+            let misses = self.run_ahead.run_fetching_pass(workload).await;
             statistics.run_ahead_time += started_at.elapsed();
             let is_bounded = misses.scan.is_none() && !misses.is_over_miss_budget;
             if !is_bounded || misses.list_missed_pages().is_empty() {

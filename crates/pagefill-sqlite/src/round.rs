@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use pagefill_format::PageNumber;
 use pagefill_storage::run_blocking;
 use pagefill_volume::{FetchOptions, Volume};
+use tokio::runtime::Handle;
 
 use crate::{
     run_ahead::{RunAhead, Workload},
@@ -59,7 +60,41 @@ async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
     }
 }
 
+/// The result of a pass, which is fetched all the same if its caller has stopped waiting for it.
+struct UnclaimedMisses {
+    misses: PredictedMisses,
+    volume: Arc<Volume>,
+    runtime: Handle,
+}
+
+impl Drop for UnclaimedMisses {
+    fn drop(&mut self) {
+        let misses = std::mem::take(&mut self.misses);
+        if misses.is_complete() && !misses.list_missed_pages().is_empty() {
+            self.runtime
+                .spawn(fetch_misses(self.volume.clone(), misses));
+        }
+    }
+}
+
 impl RunAhead {
+    /// Like `run_pass`, for a caller that will fetch the misses. A prefetch beside a peer's reply
+    /// often ends during its first pass, and the request should not wait for a second one.
+    pub async fn run_fetching_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
+        let (run_ahead, workload, runtime) = (self.clone(), workload.clone(), Handle::current());
+        let permit = self.pass_permits.clone().acquire_owned().await;
+        let speculate = move || {
+            let misses = run_ahead.speculate(&workload, Budget::INITIAL);
+            drop(permit);
+            UnclaimedMisses {
+                misses,
+                volume: run_ahead.volume.clone(),
+                runtime,
+            }
+        };
+        std::mem::take(&mut run_blocking(speculate).await.misses)
+    }
+
     pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
         let (run_ahead, workload) = (self.clone(), workload.clone());
         let permit = self.pass_permits.clone().acquire_owned().await;

@@ -1,5 +1,7 @@
 //! Which reads the first round of a prefetch has, through sketches and placeholders.
 
+use futures::FutureExt;
+
 use crate::*;
 
 impl Fixture {
@@ -181,4 +183,14 @@ async fn the_key_of_a_placeholder_row_causes_no_scan_of_a_local_index_leaf() {
             "{sql}: {read_count} reads"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefetch_that_is_dropped_during_its_pass_still_sends_its_reads() {
+    let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
+    let database = fixture.open_standby(false).await;
+    let workload = create_workload(&["SELECT body FROM tasks WHERE id = 12345"]);
+    fixture.backend.stall_next_ranges(1);
+    assert!(database.prefetch(&workload).now_or_never().is_none());
+    fixture.backend.wait_for_ranges(1).await;
 }
