@@ -31,3 +31,7 @@ In `rack-loss`, 8% of first requests failed because their entry server was lost.
 - Two temporaries of one mutex in one expression deadlocked the first ping that was late.
 - The delivery's nested futures exceeded the compiler's recursion limit in a caller's `spawn`. It is boxed.
 - The first design missed a server that answers its clients but is cut off from its peers. A request that waits asks the members too.
+
+## A wrong answer that the fault run found
+
+`pagefill-faults run --failover-clients` saw one read of three commits that were then lost with their owner. The cause was not in the client. A transaction that must empty SQLite's page cache forgets the cache's dependency first, and empties it at SQLite's next read. An inline run whose budget ended between the two left the pages in the cache, and its repetition used them with no dependency. The need to empty the cache now lasts until SQLite has been told.

@@ -89,7 +89,8 @@ pub(crate) struct LiveFile {
     /// Shared by the database's connections.
     published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
     pub dependency: Dependency,
-    /// Whether SQLite may use the pages that it cached before the current transaction.
+    /// Whether SQLite may use the pages in its cache. Once false, it stays so until SQLite has been
+    /// told to empty the cache, which a transaction that fails early never is.
     keeps_page_cache: bool,
     cache_emptied_at: Instant,
     /// The bytes that SQLite last read at `CHANGE_COUNTER_OFFSET`, and the state that has them.
@@ -356,7 +357,7 @@ impl DatabaseFile for LiveFile {
         if self.volume.get_generation() != self.generation {
             return Err(VolumeError::SnapshotExpired.into());
         }
-        self.keeps_page_cache = self.dependency.start_transaction(&transaction.snapshot)
+        self.keeps_page_cache &= self.dependency.start_transaction(&transaction.snapshot)
             && self.cache_emptied_at.elapsed() < MAX_PAGE_CACHE_AGE;
         if !self.keeps_page_cache {
             self.cache_emptied_at = Instant::now();
@@ -386,6 +387,7 @@ impl DatabaseFile for LiveFile {
         // `integrity_check` would wait out the timeout of every missing page.
         self.check_reads()?;
         if !self.keeps_page_cache && invalidate_page_cache(offset, buffer) {
+            self.keeps_page_cache = true;
             return Ok(true);
         }
         // Otherwise every transaction would read and verify page 1.

@@ -731,3 +731,22 @@ async fn no_read_depends_on_the_commits_of_a_running_request() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_after_an_aborted_inline_run_depends_on_the_cached_commit() {
+    run_on_tenant(|tenant| {
+        let (connection, sql) = (&mut tenant.connect(), "SELECT * FROM a WHERE id = 1");
+        tenant.expect(
+            connection,
+            "UPDATE a SET value = 101 WHERE id = 1",
+            ("OK", 1),
+        );
+        // Twice, so that the statement is cached and the first check of the budget is in the VFS.
+        tenant.expect(connection, sql, ("OK", 1));
+        tenant.expect(connection, sql, ("OK", 1));
+        connection.allow_inline_run(Duration::ZERO);
+        assert_ne!(tenant.execute(connection, sql).get_code(), "OK");
+        tenant.expect(connection, sql, ("OK", 1));
+    })
+    .await;
+}

@@ -73,7 +73,11 @@ async fn client_stays_with_its_seed_if_members_are_unreachable_or_not_allowed() 
         let mut connection = service.connect();
         for _ in 0..20 {
             connection.execute(INSERT, ()).await.unwrap();
-            assert!(!connection.get_preferred_url().starts_with(&format!("{advertised_url}/")));
+            assert!(
+                !connection
+                    .get_preferred_url()
+                    .starts_with(&format!("{advertised_url}/"))
+            );
         }
         assert_eq!(list_values(&mut connection).await.len(), 20);
     }
