@@ -1,5 +1,7 @@
 //! A Hrana client that calls a server's HTTP router in that server's process.
 
+use std::time::Duration;
+
 use axum::{
     body::{Body, to_bytes},
     http::{Request, header},
@@ -13,7 +15,7 @@ use pagefill_hrana::{
 use serde_json::json;
 use tower::ServiceExt;
 
-use crate::cluster::Server;
+use crate::{cluster::Server, keyed::KeyedClient};
 
 pub type Rows = Vec<Vec<Value>>;
 /// The result of each statement, or `None` for one that a condition skipped.
@@ -27,6 +29,8 @@ pub enum Failure {
     Statement(Error),
     /// The server that the client had sent the request to was killed.
     ConnectionLost,
+    /// No copy of a request with a key has had a final answer in time.
+    KeyUnsettled,
 }
 
 impl Failure {
@@ -34,6 +38,7 @@ impl Failure {
         match self {
             Self::Request(error) | Self::Statement(error) => &error.code,
             Self::ConnectionLost => "CONNECTION_LOST",
+            Self::KeyUnsettled => "OUTCOME_UNKNOWN",
         }
     }
 
@@ -68,11 +73,53 @@ pub fn collect_rows(results: StepResults) -> Result<Vec<Rows>, Failure> {
     rows.map_err(Failure::Statement)
 }
 
+#[derive(Clone)]
+pub struct HttpRequest {
+    pub path: String,
+    pub headers: Vec<(&'static str, String)>,
+    body: String,
+    pub closes_new_stream: bool,
+    /// The client disconnects after this.
+    pub timeout: Option<Duration>,
+}
+
+impl HttpRequest {
+    pub async fn send(self, server: &Server) -> Result<Bytes, Failure> {
+        let builder = Request::post(self.path).header(header::HOST, "localhost");
+        let request = (self.headers.into_iter())
+            .fold(builder, |builder, (name, value)| {
+                builder.header(name, value)
+            })
+            .body(Body::from(self.body))
+            .expect("the request is valid");
+        let router = server.router.clone();
+        let exchange = server.process.run(async move {
+            let Ok(response) = match self.timeout {
+                Some(duration) => tokio::time::timeout(duration, router.oneshot(request))
+                    .await
+                    .ok()?,
+                None => router.oneshot(request).await,
+            };
+            let is_success = response.status().is_success();
+            Some((is_success, to_bytes(response.into_body(), usize::MAX).await))
+        });
+        match exchange.await.flatten() {
+            Some((true, Ok(body))) => Ok(body),
+            Some((false, Ok(body))) => Err(Failure::Request(
+                serde_json::from_slice(&body).expect("an error response is JSON"),
+            )),
+            Some((_, Err(_))) | None => Err(Failure::ConnectionLost),
+        }
+    }
+}
+
 /// One Hrana stream over HTTP.
 pub struct Stream<'a> {
-    server: &'a Server,
+    pub server: &'a Server,
     tenant: &'a TenantName,
     baton: Option<String>,
+    /// Sends the pipelines, through any servers.
+    pub keyed_client: Option<KeyedClient>,
 }
 
 impl<'a> Stream<'a> {
@@ -81,26 +128,17 @@ impl<'a> Stream<'a> {
             server,
             tenant,
             baton: None,
+            keyed_client: None,
         }
     }
 
-    async fn post(&self, endpoint: &str, body: serde_json::Value) -> Result<Bytes, Failure> {
-        let request = Request::post(format!("/t/{}/v3/{endpoint}", self.tenant))
-            .header(header::HOST, "localhost")
-            .body(Body::from(body.to_string()))
-            .expect("the request is valid");
-        let router = self.server.router.clone();
-        let exchange = self.server.process.run(async move {
-            let Ok(response) = router.oneshot(request).await;
-            let is_success = response.status().is_success();
-            (is_success, to_bytes(response.into_body(), usize::MAX).await)
-        });
-        match exchange.await {
-            Some((true, Ok(body))) => Ok(body),
-            Some((false, Ok(body))) => Err(Failure::Request(
-                serde_json::from_slice(&body).expect("an error response is JSON"),
-            )),
-            Some((_, Err(_))) | None => Err(Failure::ConnectionLost),
+    fn create_request(&self, endpoint: &str, body: serde_json::Value) -> HttpRequest {
+        HttpRequest {
+            path: format!("/t/{}/v3/{endpoint}", self.tenant),
+            headers: Vec::new(),
+            body: body.to_string(),
+            closes_new_stream: false,
+            timeout: None,
         }
     }
 
@@ -111,10 +149,15 @@ impl<'a> Stream<'a> {
     ) -> Result<StepResults, Failure> {
         requests.extend(closes.then_some(StreamRequest::Close));
         let baton = self.baton.take();
-        let request = json!(PipelineRequest { baton, requests });
-        let response: PipelineResponse =
-            serde_json::from_slice(&self.post("pipeline", request).await?)
-                .expect("a response is JSON");
+        let request = HttpRequest {
+            closes_new_stream: closes && baton.is_none(),
+            ..self.create_request("pipeline", json!(PipelineRequest { baton, requests }))
+        };
+        let body = match &self.keyed_client {
+            Some(client) => client.send_request(self.tenant, request).await?,
+            None => request.send(self.server).await?,
+        };
+        let response: PipelineResponse = serde_json::from_slice(&body).expect("a response is JSON");
         self.baton = response.baton;
         let mut results = StepResults::new();
         for result in response.results {
@@ -150,7 +193,10 @@ impl<'a> Stream<'a> {
         let mut results: StepResults = batch.steps.iter().map(|_| None).collect();
         let request = json!({"baton": self.baton.take(), "batch": batch});
         let _blocking_pool = self.server.process.serialize_blocking_pool();
-        let body = self.post("cursor", request).await?;
+        let body = self
+            .create_request("cursor", request)
+            .send(self.server)
+            .await?;
         let mut rows = Rows::new();
         let mut step_index = None;
         for line in body.split_inclusive(|byte| *byte == b'\n').skip(1) {

@@ -116,6 +116,7 @@ impl Cluster {
                 .disable
                 .extend([Mechanism::Standby, Mechanism::Witness]);
         }
+        options.disable.push(Mechanism::Inline);
         options.disable.retain(|_| draw_chance(0.1));
         match profile {
             Profile::MissingPages => options.fill_mb_per_s = Some(0.03),
@@ -124,6 +125,11 @@ impl Cluster {
             }
             Profile::DiskOutage => options.page_memory = ByteSize::mib(32),
             Profile::StoreCutoff | Profile::ServerLoss => host_count = host_count.max(3),
+            // The owner's peers are two of the other servers when the router is lost.
+            Profile::LostRouters => host_count = host_count.max(choose(&[3, 4, 4, 4])),
+            Profile::Mixed | Profile::Keys if draw_chance(0.2) => {
+                options.tenant_idle_timeout = Duration::from_secs(choose(&[1, 2]))
+            }
             Profile::OpenBurst => options.retention = None,
             Profile::StoreOverload => {
                 (host_count, options.rebalance_interval) = (host_count + 2, Duration::ZERO)

@@ -49,12 +49,35 @@ impl Cluster {
         Ok(())
     }
 
+    /// The owner reaches only the router, so its peers confirm reads while it could commit the write.
+    async fn lose_router_of_unannounced_write(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        router_index: usize,
+        owner_index: usize,
+    ) -> Result<()> {
+        let is_affected =
+            |source, destination| source == owner_index && destination != router_index;
+        self.impair_links(LinkFault::Blocked, MAX_THINK_TIME, is_affected);
+        let kill_router = async {
+            sleep(2 * SHORT_DELAY + draw_duration(SHORT_DELAY)).await;
+            (self.restart_server(router_index, Stop::Kill, Duration::from_secs(3))).await
+        };
+        tokio::join!(biased; self.write_then_read(tenant, router_index), kill_router).0
+    }
+
     /// Each write waits on a slow link or for the write lock, or both.
     pub async fn run_lost_routers(self: &Arc<Self>) -> Result<()> {
         for _ in 0..ROUND_COUNT {
             let (tenant, owner_index, _) = self.settle_tenant().await?;
+            let members = self.find_members(&tenant.name).await;
             let owner = (self.find_server(owner_index)).context("the owner is down")?;
             let host_count = self.hosts.len();
+            let outsider_index = (0..host_count).find(|index| !members.contains(&Some(*index)));
+            if let Some(router_index) = outsider_index.filter(|_| fastrand::bool()) {
+                (self.lose_router_of_unannounced_write(&tenant, router_index, owner_index)).await?;
+                continue;
+            }
             let router_index = (owner_index + fastrand::usize(1..host_count)) % host_count;
             if fastrand::bool() {
                 let is_affected =

@@ -14,6 +14,7 @@ mod disk;
 mod durability;
 mod failover;
 mod faults;
+mod keyed;
 mod lifecycle;
 mod liveness;
 mod lost_router;

@@ -6,6 +6,7 @@ use crate::{
     bucket::StoreFault,
     disk::DiskFault,
     faults::{Fault, draw_fault_kinds},
+    keyed::KeyKind,
     random::{choose, draw_chance},
     restart::Stop,
     transaction::Style,
@@ -43,6 +44,8 @@ pub enum Profile {
     GroupRebuild,
     /// Routers are lost while their writes wait, and the next read must settle each
     LostRouters,
+    /// Clients hedge, repeat and settle their requests by idempotency keys, while servers are lost
+    Keys,
     /// Hundreds of tenants open at once
     OpenBurst,
     /// The store is slow or throttles for every server, and no tenant may move
@@ -51,9 +54,10 @@ pub enum Profile {
 
 /// Each profile's share of 1,000 seeds. A burst of opens costs as much as 200 other schedules.
 /// The profiles that are not listed run only with `--profile`.
-const WEIGHTS: [(Profile, usize); 14] = [
+const WEIGHTS: [(Profile, usize); 15] = [
     (Profile::OpenBurst, 1),
-    (Profile::Mixed, 457),
+    (Profile::Mixed, 407),
+    (Profile::Keys, 50),
     (Profile::Undo, 60),
     (Profile::PowerFailures, 80),
     (Profile::MissingPages, 60),
@@ -91,6 +95,7 @@ pub enum SideOperation {
 pub struct Mix {
     pub faults: Vec<Fault>,
     pub styles: Vec<Style>,
+    pub key_kinds: Vec<Option<KeyKind>>,
     pub side_operations: Vec<SideOperation>,
 }
 
@@ -126,6 +131,16 @@ impl Profile {
                     side_operations.extend([Fork, Fork, Replacement, Replacement, ForkAndDeletion]);
                 }
                 draw_fault_kinds()
+            }
+            Self::Keys => {
+                styles = vec![Style::Batch, Style::Batch, Style::Interactive];
+                vec![
+                    kill,
+                    kill,
+                    Fault::Pause,
+                    Fault::Isolation,
+                    Fault::Maintenance,
+                ]
             }
             Self::PowerFailures => vec![Fault::PowerFailure, Fault::PowerFailure, kill],
             Self::MissingPages => {
@@ -166,8 +181,23 @@ impl Profile {
         if self != Self::Mixed && draw_chance(0.3) {
             faults.extend(draw_fault_kinds());
         }
+        let mut key_kinds = vec![None, choose(&[None, Some(KeyKind::Timed)])];
+        // An opaque key does not outlast its tenant.
+        let ends_tenant = |operation: &SideOperation| {
+            matches!(operation, Replacement | ReplacementDuringRetry | Undeletion)
+        };
+        if self == Self::Keys {
+            key_kinds = vec![
+                Some(KeyKind::Timed),
+                Some(KeyKind::Timed),
+                Some(KeyKind::Opaque),
+            ];
+        } else if !side_operations.iter().any(ends_tenant) && draw_chance(0.2) {
+            key_kinds.push(Some(KeyKind::Opaque));
+        }
         Mix {
             faults,
+            key_kinds,
             styles,
             side_operations,
         }

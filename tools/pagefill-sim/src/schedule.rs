@@ -20,8 +20,10 @@ use crate::{
     audit::audit_cluster,
     blocking::CoroutineExecutor,
     checker::Outcome,
+    client::Stream,
     cluster::Cluster,
     faults::Fault,
+    keyed::{KeyKind, KeyedClient},
     process::run_processes,
     profile::{Mix, Profile, SideOperation},
     random::{choose, draw_chance, draw_duration},
@@ -42,6 +44,7 @@ async fn run_client(
     tenant: Arc<Tenant>,
     max_think_time: Duration,
     styles: Vec<Style>,
+    key_kind: Option<KeyKind>,
 ) -> Result<()> {
     let write_probability = choose(&[0.0, 0.5, 0.5, 1.0]);
     for _ in 0..fastrand::usize(2..=8) {
@@ -52,7 +55,10 @@ async fn run_client(
             }
             if !tenant.is_deleted() {
                 let (is_write, style) = (draw_chance(write_probability), choose(&styles));
-                tenant.run_transaction(&server, is_write, style).await;
+                let mut stream = Stream::new(&server, &tenant.name);
+                let cluster = cluster.clone();
+                stream.keyed_client = key_kind.map(|kind| KeyedClient { cluster, kind });
+                tenant.run_in_stream(stream, is_write, style).await;
             }
         }
     }
@@ -77,6 +83,7 @@ fn start_round(tasks: &mut JoinSet<()>, cluster: &Arc<Cluster>, mix: &Mix) {
                 tenant.clone(),
                 max_think_time,
                 mix.styles.clone(),
+                choose(&mix.key_kinds),
             )
             .boxed(),
         );

@@ -202,6 +202,16 @@ impl Tenant {
 
     /// Runs a random transaction through `server`, records it, and returns whether it succeeded.
     pub async fn run_transaction(&self, server: &Server, is_write: bool, style: Style) -> bool {
+        (self.run_in_stream(Stream::new(server, &self.name), is_write, style)).await
+    }
+
+    /// Like `run_transaction`, on a new `stream`.
+    pub async fn run_in_stream(
+        &self,
+        mut stream: Stream<'_>,
+        is_write: bool,
+        style: Style,
+    ) -> bool {
         let start = advance_counter();
         let write = is_write.then(|| {
             let is_deletion = draw_chance(0.15);
@@ -221,8 +231,10 @@ impl Tenant {
             writes_padding: is_write
                 && (style == Style::LargeBatch || self.is_large && draw_chance(0.1)),
         };
+        let key_kind = stream.keyed_client.as_ref().map(|client| client.kind);
         let role = if is_write { "write" } else { "read" };
-        let (name, host) = (&self.name, &server.process.name);
+        let role = key_kind.map_or(role.to_owned(), |kind| format!("{role} with {kind:?} keys"));
+        let (name, host) = (&self.name, &stream.server.process.name);
         record_event(
             &format!("{role} sent {style:?}"),
             format_args!("{name} #{start} via {host} {transaction:?}"),
@@ -235,7 +247,7 @@ impl Tenant {
             outcome: Outcome::PENDING,
         });
         let started_at = get_time();
-        let result = transaction.execute(&mut Stream::new(server, name)).await;
+        let result = transaction.execute(&mut stream).await;
         let kind = match &result {
             Ok(_) => format!("{role} succeeded"),
             Err(failure) => format!("{role} failed {}", failure.get_code()),
@@ -250,7 +262,8 @@ impl Tenant {
         operation.outcome = match result {
             Ok(observation) => Outcome::Succeeded(observation),
             Err(failure) if failure.is_outcome_unknown() => Outcome::Unknown {
-                settled_from: Some(operation.end),
+                // Copies with a key may still be on their way.
+                settled_from: key_kind.is_none().then_some(operation.end),
             },
             Err(_) => Outcome::Failed,
         };

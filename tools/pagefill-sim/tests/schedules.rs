@@ -72,6 +72,23 @@ fn read_settles_the_write_of_a_lost_router() {
     }
 }
 
+#[test]
+fn hedged_and_late_copies_of_a_request_are_applied_once() {
+    let output = run_simulator(&["run", "--profile=keys", "--count=100"]);
+    let report = String::from_utf8(output.stdout).unwrap();
+    for kind in [
+        "write with Timed keys succeeded",
+        "write with Opaque keys succeeded",
+        "copy sent repeat",
+        "copy sent settle",
+    ] {
+        assert!(
+            report.contains(kind),
+            "no event of kind {kind:?} in:\n{report}"
+        );
+    }
+}
+
 /// The clients of seed 745 continue for over `MAX_RECOVERY_TIME` after the last restart.
 #[test]
 fn loss_of_every_log_explains_errors_after_the_recovery_time() {

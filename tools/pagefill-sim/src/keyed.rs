@@ -1,0 +1,156 @@
+//! A client that sends a request several times under one idempotency key, through any servers.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagefill_format::{KeyOrigin, TenantName};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    client::{Failure, HttpRequest},
+    cluster::Cluster,
+    random::{choose, draw_chance, draw_duration},
+    trace::record_event,
+    workload::advance_counter,
+};
+
+/// After this the client reports an unknown outcome.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// A copy can arrive this late, long after its client has an answer.
+const MAX_DELIVERY_DELAY: Duration = Duration::from_secs(12);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_HEDGE_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyKind {
+    /// Only the header `Idempotency-Key`, as with curl.
+    Opaque,
+    /// With an origin, as from the client core.
+    Timed,
+}
+
+#[derive(Clone)]
+pub struct KeyedClient {
+    pub cluster: Arc<Cluster>,
+    pub kind: KeyKind,
+}
+
+/// The copies of one request.
+struct Copies<'a> {
+    cluster: &'a Arc<Cluster>,
+    request: HttpRequest,
+    origin: Option<KeyOrigin>,
+}
+
+impl Copies<'_> {
+    /// Sends a copy through a random server. It is delivered even if the result is dropped.
+    fn send_copy(
+        &self,
+        kind: &'static str,
+    ) -> impl Future<Output = (&'static str, Result<Bytes, Failure>)> + use<> {
+        let (cluster, mut request) = (self.cluster.clone(), self.request.clone());
+        if let Some(KeyOrigin {
+            time_ms,
+            position: Some((epoch, txid)),
+        }) = self.origin
+        {
+            let attempt = format!("{kind}; time={time_ms}; position={epoch}.{txid}");
+            request.headers.push(("pagefill-attempt", attempt));
+        }
+        // Without a fault, a disconnect could end a transaction.
+        request.timeout = (request.closes_new_stream && draw_chance(0.1))
+            .then(|| draw_duration(Duration::from_millis(30)));
+        let is_late = self.origin.is_some() && draw_chance(0.15);
+        let task = tokio::spawn(async move {
+            if is_late {
+                sleep(MAX_DELIVERY_DELAY.mul_f64(fastrand::f64().powi(3))).await;
+            }
+            match cluster.find_server(cluster.draw_host_index()) {
+                Some(server) => request.send(&server).await,
+                None => Err(Failure::ConnectionLost),
+            }
+        });
+        async move { (kind, task.await.expect("a copy does not panic")) }
+    }
+
+    /// Follows the rules of `docs/http-api.md` for a client that hedges.
+    async fn find_outcome(&self) -> Result<Bytes, Failure> {
+        let (is_timed, deadline) = (self.origin.is_some(), Instant::now() + REQUEST_TIMEOUT);
+        let max_hedge_delay = Duration::from_millis(choose(&[5, 50, 1000]));
+        let mut copies = FuturesUnordered::from_iter([self.send_copy("first")]);
+        let (mut has_repeat, mut has_unknown_copy, mut next_kind) = (false, false, "repeat");
+        let mut last_error = None;
+        loop {
+            let hedge_delay = match copies.len() {
+                ..MAX_HEDGE_COUNT => draw_duration(max_hedge_delay),
+                _ => 4 * MAX_RETRY_DELAY,
+            };
+            match timeout(hedge_delay, copies.next()).await {
+                Ok(Some(("first", Ok(_)))) if is_timed && has_repeat => {}
+                Ok(Some((_, Ok(body)))) => break Ok(body),
+                Ok(Some((_, Err(failure)))) => {
+                    has_unknown_copy |= failure.is_outcome_unknown();
+                    match failure.get_code() {
+                        "NOT_APPLIED" => break Err(last_error.unwrap_or(failure)),
+                        "STREAM_EXPIRED" => break Err(failure),
+                        _ if copies.is_empty() && !has_unknown_copy => break Err(failure),
+                        _ if failure.is_outcome_unknown() => {}
+                        _ => {
+                            last_error = Some(failure);
+                            if is_timed && fastrand::bool() {
+                                next_kind = "settle";
+                            }
+                        }
+                    }
+                    sleep(draw_duration(MAX_RETRY_DELAY)).await;
+                }
+                Ok(None) | Err(_) => {}
+            }
+            if Instant::now() > deadline {
+                break Err(Failure::KeyUnsettled);
+            }
+            has_repeat = true;
+            record_event(
+                &format!("copy sent {next_kind}"),
+                format_args!("{:?}", self.request.headers),
+            );
+            copies.push(self.send_copy(next_kind));
+        }
+    }
+}
+
+impl KeyedClient {
+    pub async fn send_request(
+        &self,
+        tenant: &TenantName,
+        mut request: HttpRequest,
+    ) -> Result<Bytes, Failure> {
+        let origin = match self.kind {
+            KeyKind::Opaque => None,
+            KeyKind::Timed => {
+                let (name, server) = (
+                    tenant.clone(),
+                    self.cluster.find_server(self.cluster.draw_host_index()),
+                );
+                let server = server.ok_or(Failure::ConnectionLost)?;
+                let origin = server.run(|node| async move { node.get_key_origin(&name) });
+                // Without a position, a late copy could run in a later tenant of the name.
+                match origin.await.ok_or(Failure::ConnectionLost)? {
+                    KeyOrigin { position: None, .. } => return request.send(&server).await,
+                    origin => Some(origin),
+                }
+            }
+        };
+        request.path = request.path.replace("/pipeline", "/keyed/pipeline");
+        (request.headers).push(("idempotency-key", advance_counter().to_string()));
+        let cluster = &self.cluster;
+        Copies {
+            cluster,
+            request,
+            origin,
+        }
+        .find_outcome()
+        .await
+    }
+}
