@@ -29,8 +29,8 @@ pub enum Failure {
     Statement(Error),
     /// The server that the client had sent the request to was killed.
     ConnectionLost,
-    /// No copy of a request with a key has had a final answer in time.
-    KeyUnsettled,
+    /// No copy of a request with a key has had a final answer in time. Holds the last error.
+    KeyUnsettled(Box<Failure>),
 }
 
 impl Failure {
@@ -38,12 +38,13 @@ impl Failure {
         match self {
             Self::Request(error) | Self::Statement(error) => &error.code,
             Self::ConnectionLost => "CONNECTION_LOST",
-            Self::KeyUnsettled => "OUTCOME_UNKNOWN",
+            Self::KeyUnsettled(failure) => failure.get_code(),
         }
     }
 
     pub fn is_outcome_unknown(&self) -> bool {
-        matches!(self.get_code(), "OUTCOME_UNKNOWN" | "CONNECTION_LOST")
+        matches!(self, Self::KeyUnsettled(_))
+            || matches!(self.get_code(), "OUTCOME_UNKNOWN" | "CONNECTION_LOST")
     }
 }
 

@@ -201,6 +201,10 @@ impl Cluster {
         self.options.page_memory < ByteSize::mib(32)
     }
 
+    pub fn get_idle_timeout(&self) -> Duration {
+        self.options.tenant_idle_timeout
+    }
+
     pub fn get_retention(&self) -> Duration {
         self.options.retention.unwrap_or(Duration::MAX)
     }

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagefill_format::{KeyOrigin, TenantName};
+use pagefill_hrana::Error;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -80,7 +81,7 @@ impl Copies<'_> {
         let max_hedge_delay = Duration::from_millis(choose(&[5, 50, 1000]));
         let mut copies = FuturesUnordered::from_iter([self.send_copy("first")]);
         let (mut has_repeat, mut has_unknown_copy, mut next_kind) = (false, false, "repeat");
-        let mut last_error = None;
+        let (mut last_error, mut unknown_error) = (None, None);
         loop {
             let hedge_delay = match copies.len() {
                 ..MAX_HEDGE_COUNT => draw_duration(max_hedge_delay),
@@ -95,7 +96,12 @@ impl Copies<'_> {
                         "NOT_APPLIED" => break Err(last_error.unwrap_or(failure)),
                         "STREAM_EXPIRED" => break Err(failure),
                         _ if copies.is_empty() && !has_unknown_copy => break Err(failure),
-                        _ if failure.is_outcome_unknown() => {}
+                        _ if failure.is_outcome_unknown() => {
+                            // The client's own disconnects need no fault.
+                            unknown_error = Some(failure)
+                                .filter(|failure| !matches!(failure, Failure::ConnectionLost))
+                                .or(unknown_error)
+                        }
                         _ => {
                             last_error = Some(failure);
                             if is_timed && fastrand::bool() {
@@ -108,7 +114,10 @@ impl Copies<'_> {
                 Ok(None) | Err(_) => {}
             }
             if Instant::now() > deadline {
-                break Err(Failure::KeyUnsettled);
+                let timeout_error =
+                    || Failure::Request(Error::new("UNAVAILABLE", "no copy was answered"));
+                let failure = last_error.or(unknown_error).unwrap_or_else(timeout_error);
+                break Err(Failure::KeyUnsettled(failure.into()));
             }
             has_repeat = true;
             record_event(

@@ -66,7 +66,9 @@ async fn check_object_counts(cluster: &Cluster, server: &Server) -> Result<()> {
         let status = status.await.context("the server was killed")??;
         let is_source = cluster.fork_sources.lock().contains(&tenant.name);
         let keys = cluster.bucket.list_keys(&format!("/{}/", tenant.name));
-        let counted_keys = (keys.iter()).filter(|key| !(is_source && key.contains("/layers/")));
+        // A key archive is retained for 10 minutes.
+        let counted_keys = (keys.iter())
+            .filter(|key| !(is_source && key.contains("/layers/") || key.contains("/keys/")));
         let max_count = status.epoch.get() as usize + status.layer_count + MAX_FIXED_OBJECT_COUNT;
         ensure!(
             counted_keys.count() <= max_count,
@@ -116,7 +118,10 @@ pub async fn check_idle_resources(cluster: &Cluster, servers: &[Server]) -> Resu
             process.name
         );
     }
-    if cluster.get_retention() < COMPACTION_PERIOD / 4 {
+    // A closed tenant is collected only once an hour.
+    if cluster.get_retention() < COMPACTION_PERIOD / 4
+        && cluster.get_idle_timeout() > COMPACTION_PERIOD
+    {
         check_object_counts(cluster, &servers[0]).await?;
     }
     record_event("idle check", format_args!("{tenant_count} tenants"));

@@ -250,6 +250,9 @@ impl Tenant {
         let result = transaction.execute(&mut stream).await;
         let kind = match &result {
             Ok(_) => format!("{role} succeeded"),
+            Err(Failure::KeyUnsettled(failure)) => {
+                format!("{role} unsettled {}", failure.get_code())
+            }
             Err(failure) => format!("{role} failed {}", failure.get_code()),
         };
         record_event(&kind, format_args!("{name} #{start} {result:?}"));

@@ -356,10 +356,10 @@ impl Executor {
                 }
                 Decision::Logged(KeyLookup::Found {
                     response: None,
-                    position: Some(position),
+                    position,
                     ..
                 }) => {
-                    let read = Box::pin(replica.log.read_archived_response(name, position));
+                    let read = Box::pin(replica.log.read_key_response(key.copy.key.id, position));
                     let report_error = |error| {
                         let message = format!(
                             "the request has run, but its response cannot be read: {error}"

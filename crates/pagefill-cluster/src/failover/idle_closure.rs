@@ -49,6 +49,8 @@ impl IdleClosure {
             && streams.is_empty()
             && !streams.has_open_transaction()
             && !status.is_sealing
+            // A write may be waiting for that, and the next owner would begin the wait again.
+            && status.is_predecessor_fenced
             && status.unstored_count == 0
             && owner.compactor.is_idle()
             && !owner.standby_feed.is_move_planned()

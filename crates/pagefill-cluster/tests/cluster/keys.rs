@@ -174,6 +174,16 @@ async fn timed_key_that_is_too_old_or_from_the_future_never_runs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn response_of_a_timed_key_is_found_after_compaction_and_the_loss_of_all_servers() {
+    let mut cluster = Cluster::start(3, Durability::Bucket).await;
+    let request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    let expected = request.send(&cluster, 0, First).await.unwrap();
+    cluster.insert_rows(0, 40).await;
+    replace_servers(&mut cluster).await;
+    assert_eq!(request.send(&cluster, 0, Repeat).await, Ok(expected));
+}
+
+#[tokio::test(start_paused = true)]
 async fn outcome_without_a_commit_binds_a_late_copy_on_the_next_owner() {
     let copy_rows = "INSERT INTO item SELECT 2 FROM item";
     for (durability, kind) in LEVELS

@@ -1,4 +1,5 @@
-//! Keeps opaque idempotency keys in the bucket after compaction has removed their records from the tail.
+//! Keeps opaque idempotency keys in the bucket after compaction has removed their records from the
+//! tail, and reads the responses that have left memory.
 //!
 //! An archive is stored before the manifest whose floor passes its records. So a listing that
 //! follows the read of a manifest has every key before that manifest's floor.
@@ -6,14 +7,17 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{
-    ArchivedKey, KeyArchive, KeyQueue, Manifest, OPAQUE_KEY_RETENTION_MS, Position,
-    TenantLifecycle, envelope::Envelope,
+    ArchivedKey, KeyArchive, KeyId, KeyQueue, Manifest, OPAQUE_KEY_RETENTION_MS, Position,
+    RequestId, Slot, TenantLifecycle, envelope::Envelope,
 };
 use pagefill_store::Priority;
 
 use crate::{Log, StorageError, TenantBucket, bucket::report_corruption, run_blocking};
 
 const READ_CONCURRENCY: usize = 64;
+/// A search for a response reads this many log records at once, and ends after the second number.
+const SEARCH_CONCURRENCY: usize = 32;
+const MAX_SEARCHED_RECORD_COUNT: usize = 512;
 
 /// An archive is named after its last key.
 struct ArchiveName {
@@ -113,8 +117,55 @@ impl Log {
         Ok(())
     }
 
-    /// Returns the recorded response of the opaque key `name`, whose log record is at `position`.
-    pub async fn read_archived_response(
+    /// Returns the recorded response of the key `id`, which has left memory. `position` is that of
+    /// its log record, if an archive has the key.
+    pub async fn read_key_response(
+        &self,
+        id: KeyId,
+        position: Option<Position>,
+    ) -> Result<Option<Bytes>, StorageError> {
+        match position {
+            Some(position) => self.read_archived_response(id.name, position).await,
+            None => self.read_logged_response(id.into()).await,
+        }
+    }
+
+    /// Searches the newest records of the log, as far as they are retained.
+    async fn read_logged_response(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Option<Bytes>, StorageError> {
+        let positions: Vec<_> = {
+            let state = &self.lock_head().state;
+            let seals = state
+                .history
+                .iter()
+                .rev()
+                .map(|end| end.seal_position.add_slots(1));
+            let ends = std::iter::once(state.position).chain(seals);
+            let list_positions = |end: Position| {
+                let slots = (0..end.slot.get()).rev().map(Slot::new);
+                slots.map(move |slot| Position { slot, ..end })
+            };
+            (ends.take_while(|end| end.epoch >= state.first_epoch))
+                .flat_map(list_positions)
+                .take(MAX_SEARCHED_RECORD_COUNT)
+                .collect()
+        };
+        let mut records = stream::iter(positions)
+            .map(|position| Self::read_record(&self.bucket, position, Priority::Commit))
+            .buffered(SEARCH_CONCURRENCY);
+        while let Some(Some(record)) = records.try_next().await? {
+            let mut records =
+                (record.get_commits().iter()).flat_map(|commit| &commit.idempotency_records);
+            if let Some(found) = records.find(|record| record.request_id == request_id) {
+                return Ok(found.response.clone());
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_archived_response(
         &self,
         name: u64,
         position: Position,
