@@ -16,7 +16,7 @@ use pagefill_volume::Change;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -26,7 +26,10 @@ use crate::{
         pipeline::{GateError, wait_for_dependency},
         streams::StreamClient,
     },
-    message::{LogEntry, Pipeline, idempotency::IdempotencyKey, workload::run_parser},
+    message::{
+        LogEntry, Pipeline, deadline::get_start_deadline, idempotency::IdempotencyKey,
+        workload::run_parser,
+    },
     peers::request_lease::RequestLease,
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
@@ -282,7 +285,10 @@ impl Executor {
             return Err(report_failure(ErrorKind::Unavailable, message));
         }
         let (sessions, name) = (owner.get_sessions(), key.copy.key.id.name);
-        let (keys, deadline) = (&sessions.keys, Instant::now() + 2 * DURABILITY_TIMEOUT);
+        let (keys, deadline) = (
+            &sessions.keys,
+            get_start_deadline(pipeline.grant.deadline, Instant::now()),
+        );
         let create_lock = || KeyLock {
             owner: owner.clone(),
             key,
@@ -336,11 +342,13 @@ impl Executor {
                     outcome
                 }
                 Decision::Wait => {
-                    let wait = owner.stepped_down.run_until_cancelled(lock_released);
-                    match tokio::time::timeout_at(deadline, wait).await {
-                        Ok(Some(())) => continue,
-                        Ok(None) => return Err(GateError::SteppedDown),
-                        Err(_) => {
+                    tokio::select! {
+                        biased;
+                        () = owner.stepped_down.cancelled() => return Err(GateError::SteppedDown),
+                        () = lock_released => continue,
+                        // A router that still waits sends the copy again.
+                        _ = lease.wait_for_expiry() => return Err(GateError::SteppedDown),
+                        () = sleep_until(deadline) => {
                             let message = "another copy of the request is still running";
                             return Err(report_failure(ErrorKind::OutcomeUnknown, message));
                         }

@@ -70,14 +70,19 @@ impl WriteChecks {
             return Ok(());
         };
         lease.check_validity()?;
+        // A revoked write does not take the write lock either.
+        let check_registration = |registration: Weak<WriteRegistration>| {
+            let registration = registration.upgrade().filter(|registration| match stage {
+                WriteStage::Begin => registration.is_valid(),
+                WriteStage::Commit => registration.begin_commit(),
+            });
+            registration.ok_or(ErrorCause::LeaseExpired)
+        };
+        let registration = lease
+            .get_registration()
+            .map(check_registration)
+            .transpose()?;
         if stage == WriteStage::Commit {
-            let begin_commit = |registration: Weak<WriteRegistration>| {
-                (registration
-                    .upgrade()
-                    .filter(|registration| registration.begin_commit()))
-                .ok_or(ErrorCause::LeaseExpired)
-            };
-            let registration = lease.get_registration().map(begin_commit).transpose()?;
             self.first_commit.get_or_init(|| registration);
         }
         Ok(())

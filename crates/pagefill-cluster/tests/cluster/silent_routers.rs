@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagefill_cluster::{Baton, CopyKind, ErrorKind};
 use pagefill_format::Durability;
 use serde_json::Value;
@@ -81,6 +82,25 @@ async fn idle_transaction_of_a_silent_router_loses_the_write_lock_only_to_a_writ
         assert_eq!(result.err().map(|error| error.kind), expected);
         assert_eq!(cluster.count_rows(owner).await.unwrap(), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_transactions_of_a_dead_router_do_not_take_the_write_lock_in_turn() {
+    let (cluster, owner, router) = start_cluster().await;
+    let begin = async || {
+        open_stream(&cluster, router)
+            .execute(&["BEGIN IMMEDIATE"])
+            .await
+    };
+    let write = async {
+        sleep(100 * MILLISECOND).await;
+        cluster.crash_servers(&[router]);
+        (timeout(MAX_WAIT, cluster.insert_rows(owner, 1)).await).unwrap();
+    };
+    _ = tokio::join!(
+        timeout(SETTLING_TIME, join_all((0..10).map(|_| begin()))),
+        write
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -45,6 +45,8 @@ pub(super) struct RouterProbe {
     sent_count: AtomicU64,
     /// The value of `sent_count` that includes the last answered ping.
     confirmed_count: AtomicU64,
+    /// An outage was found, and the router has neither answered nor sent a request since.
+    is_silent: AtomicBool,
 }
 
 impl RouterProbe {
@@ -62,19 +64,25 @@ impl RouterProbe {
             };
             if is_confirmed {
                 self.confirmed_count.store(ping_index + 1, SeqCst);
+                self.is_silent.store(false, SeqCst);
             }
         }
     }
 
     /// Returns once the router, or its relay, has been unresponsive for as long as an owner that is
-    /// replaced. One that this server cannot connect to has that long to answer a challenge.
+    /// replaced. One that this server cannot connect to has that long to answer a challenge, once.
     pub async fn wait_for_outage(&self, peers: &Arc<Peers>) {
         sleep(CHALLENGE_DELAY).await;
         let threshold = peers.get_takeover_timeout();
         let servers = std::iter::once(&self.path.router).chain(&self.path.relay);
         let outages =
             servers.map(|server| Box::pin(peers.wait_for_outage(server, threshold, None)));
-        tokio::join!(biased; sleep(threshold), select_all(outages));
+        let challenge_timeout = match self.is_silent.load(SeqCst) {
+            true => Duration::ZERO,
+            false => threshold,
+        };
+        tokio::join!(biased; sleep(challenge_timeout), select_all(outages));
+        self.is_silent.store(true, SeqCst);
     }
 }
 
@@ -115,6 +123,7 @@ impl LeaseTable {
         if let Some(probe) =
             (probes.iter().filter_map(Weak::upgrade)).find(|probe| probe.path == path)
         {
+            probe.is_silent.store(false, SeqCst);
             return probe;
         }
         let probe = Arc::new(RouterProbe {
@@ -122,6 +131,7 @@ impl LeaseTable {
             ping_lock: Default::default(),
             sent_count: 0.into(),
             confirmed_count: 0.into(),
+            is_silent: false.into(),
         });
         probes.retain(|probe| probe.strong_count() > 0);
         probes.push(Arc::downgrade(&probe));
