@@ -20,7 +20,8 @@ pub struct Sender {
     pub token: Option<String>,
     /// Whether the client has asked for SQLite's own behavior, in the header `x-pagefill-client`.
     pub is_native: bool,
-    /// The client's own `Idempotency-Key`.
+    /// The client's own `Idempotency-Key`, which only a stream's first request may have. A key is bound
+    /// to a body, and a failover changes the baton in any later one.
     pub key: Option<Bytes>,
     /// The client's own deadline. It applies if it precedes the configuration's timeout.
     pub deadline: Option<Instant>,
@@ -106,13 +107,9 @@ impl RelayedStream {
         effects.may_commit |= sender.is_native && effects.may_write;
         let mut request =
             session.prepare_request(payload, &effects, state, Some(self.inspect_baton))?;
-        // A replay changes the baton, and so the body that a key is bound to.
-        if session.get_facts().is_none() && session.get_stateful_baton().is_none() {
-            let key = sender.key.clone().map(HeaderValue::from_maybe_shared);
-            request.application_key = key
-                .transpose()
-                .map_err(|_| Error::misuse("the Idempotency-Key is invalid"))?;
-        }
+        let key = sender.key.clone().map(HeaderValue::from_maybe_shared);
+        request.application_key =
+            (key.transpose()).map_err(|_| Error::misuse("the Idempotency-Key is invalid"))?;
         let reply = session.send_request(request, &effects).await;
         let reply = reply.map_err(|failure| failure.into_error(&effects))?;
         Ok(Response {

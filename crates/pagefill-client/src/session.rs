@@ -156,6 +156,8 @@ impl Session {
         } = prepared;
         let deadline = Instant::now() + self.router.config.timeout;
         let leaves_state = effects.may_leave_transaction || !next_state.is_empty();
+        // Each repetition of an application's keyed request gets the same stream, in another session.
+        let is_replayable = !self.has_transient_setting && application_key.is_none();
         let safety = Safety {
             may_commit: effects.may_commit,
             is_in_transaction: self.transaction.is_some(),
@@ -177,7 +179,7 @@ impl Session {
                 let reply = self
                     .send_outside_transaction(&request, effects, safety, deadline)
                     .await?;
-                (reply, (!self.has_transient_setting).then(Transcript::new))
+                (reply, is_replayable.then(Transcript::new))
             }
         };
         if request.has_probe

@@ -148,10 +148,16 @@ impl Proxy {
         &'a self,
         tenant: &'a TenantName,
         baton: Option<String>,
+        sender: &Sender,
     ) -> Result<ActiveStream<'a>, ApiError> {
         let decoded_baton = baton.as_deref().map(Baton::decode).transpose()?;
         let id = decoded_baton.and_then(|baton| baton.get_stream_id());
         let stream = match id {
+            Some(_) if sender.key.is_some() => {
+                return Err(ApiError::invalid_request(
+                    "through a proxy, a request with Idempotency-Key must not continue a stream that has a transaction, settings or stored SQL",
+                ));
+            }
             Some(id) => {
                 let entry = self
                     .idle_streams
@@ -186,7 +192,7 @@ impl Proxy {
         PipelineRequest { baton, requests }: PipelineRequest,
         sender: &Sender,
     ) -> Result<Bytes, ApiError> {
-        let mut active = self.resume_stream(tenant, baton)?;
+        let mut active = self.resume_stream(tenant, baton, sender)?;
         let result = active.get_stream().send_pipeline(requests, sender).await;
         let Response { baton, content, .. } = active.finish_request(result)?;
         let baton = serde_json::to_vec(&baton).expect("a baton is valid JSON");
@@ -201,7 +207,7 @@ impl Proxy {
         batch: Option<Batch>,
         sender: &Sender,
     ) -> Result<Response, ApiError> {
-        let mut active = self.resume_stream(tenant, baton)?;
+        let mut active = self.resume_stream(tenant, baton, sender)?;
         let result = match batch {
             Some(batch) => active.get_stream().send_cursor(batch, sender).await,
             None => active.get_stream().fetch_dump(sender).await,

@@ -219,6 +219,29 @@ async fn idempotency_key_of_the_application_holds_across_proxies() {
 }
 
 #[tokio::test]
+async fn idempotency_key_is_refused_on_a_stream_with_state() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, client) = start_proxy(&service).await;
+    let send_sql = async |baton: &serde_json::Value, sql: &str| {
+        let body = json!({"requests": [{"type": "sequence", "sql": sql}], "baton": baton});
+        let request =
+            build_http_client(TIMEOUT).post(format!("{}/t/{TENANT}/v3/pipeline", proxy.url));
+        let response = request
+            .header("idempotency-key", sql)
+            .json(&body)
+            .send()
+            .await;
+        response.unwrap().json::<serde_json::Value>().await.unwrap()
+    };
+    let response = send_sql(&json!(null), "PRAGMA recursive_triggers = ON").await;
+    assert_eq!(
+        send_sql(&response["baton"], INSERT).await["code"],
+        "INVALID_REQUEST"
+    );
+    assert_eq!(count_rows(&client).await, 0);
+}
+
+#[tokio::test]
 async fn each_client_has_the_access_of_its_own_token() {
     let mut service = Service::start(1, &[]).await;
     let key_path = service.fixture.get_path("key").display().to_string();
