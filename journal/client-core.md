@@ -40,8 +40,8 @@ Nine Python threads wrote through six servers while three owners were killed and
 - `executemany` buffers its iterator, so a generator's `commit()` overtook its rows. Such a call now raises. Running the buffered rows first would be closer to `sqlite3`.
 - The first test of the idle socket check passed without the check, as the socket closed together with its response.
 
+[client-failover.md](client-failover.md) replaces the rules on repeating requests.
+
 ## Open
 
-- A response that is lost inside a transaction leaves its write lock held for the idle timeout, since the client lacks the next baton.
-- A silent server costs the whole timeout.
 - `query_many` has no cursor fallback, and each step repeats the column names.

@@ -17,6 +17,7 @@ In `rack-loss`, 8% of first requests failed because their entry server was lost.
 - **`pagefill-knex` uses the proxy.** A second implementation of keys and replay in JavaScript would be a second place for a loss.
 - **Keys come from the operating system.** A generator in the process gives the children of a `fork` equal keys, and an equal write would count as a repeat.
 - **Heartbeats only on multi-threaded runtimes.** A blocking connection runs no task between calls.
+- **The proxy refuses an application's key on a stream with state.** It first dropped the key there, as a replay changes the body that the key is bound to. A repeated write then applied twice.
 
 ## HAProxy
 
