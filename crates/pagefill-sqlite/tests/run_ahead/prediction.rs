@@ -237,7 +237,8 @@ async fn wrong_predictions_stay_within_their_budget() {
     let sql =
         "WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 50)
         SELECT sum(length(note)) FROM series CROSS JOIN orders ON id = ? + n * 701";
-    for order_id in [1000, 2000] {
+    // The standby's own observations must not outweigh these.
+    for order_id in [1000, 2000].repeat(50) {
         client.execute_sql("SELECT ?", &[order_id]).await;
         client.execute_sql(sql, &[order_id]).await;
     }
