@@ -18,7 +18,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use pagefill_format::PageNumber;
+use pagefill_format::{PageNumber, frame::get_pages_per_frame};
 use pagefill_hrana::{StreamRequest, Value, lexer::StatementKind};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -268,7 +268,8 @@ impl Predictor {
             pages.retain(|page| !volume.is_being_read(*page));
             let estimate_bytes = |page: &PageNumber| match volume.is_subtree_root(*page) {
                 true => SUBTREE_BYTES,
-                false => volume.page_size.get() as u64,
+                // Small pages share a frame, which is read whole.
+                false => (volume.page_size.get() * get_pages_per_frame(volume.page_size)) as u64,
             };
             let (hash, byte_count) = (
                 prediction.compute_hash(),
