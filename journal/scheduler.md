@@ -26,6 +26,8 @@ On `ba42c1b` a saturated server refused nothing: its limits counted requests (1,
 | The same, and a kernel slice of 100 µs for worker and ping threads | 1.5 / 9.0 (1.2 / 7.8) | 91 / 188 |
 | The same, and `sched_yield` every 300 µs in long SQL. Not kept: capacity fell from 233 to 135 a second, as it yields to other processes too | 1.5 / 7.5 (1.4 / 6.0) | 84 / 171 |
 
+- A neighbour's long statement was refused on a loaded machine, because one round of the queue exceeded the target. A tenant with no waiter now counts the waiting tenants, not the waiting requests, against the length below which nothing is refused.
+- **Inline runs briefly had a bug** that no release has: an abort before SQLite had emptied its page cache left uncommitted pages there, without their dependency. `dependency::read_after_an_aborted_inline_run_depends_on_the_cached_commit` covers it.
 - Slices of 10 ms sent every 12 ms statement through the queue twice.
 - `SCHED_FLAG_RESET_ON_FORK` would keep blocking threads from inheriting the short slice, but it resets a negative nice value too. They reset their slice when they start instead.
 - Revoking all core permits every 100 ms, to forget stuck statements, doubled the running threads for part of each period. It now happens only if a permit is that old.
@@ -33,6 +35,7 @@ On `ba42c1b` a saturated server refused nothing: its limits counted requests (1,
 - **Hedged reads are not the waste that was suspected.** At ten times the capacity, followers answered about 70 reads beside 2,300 accepted ones, and 16 of those came first. The cause of the low capacity estimate in [the main benchmark](main-benchmark.md) is still not known, so goodput is now relative to a run's peak.
 
 ## Not solved
+- On a quiet machine, goodput at ten times the capacity is 80 to 91% of the peak, and accepted requests take 89 to 141 ms at p99. Neighbours stay within twice their idle p99 beside point reads, but reach 2 to 4 times beside long statements and 6 to 10 times beside writes. None of these was profiled. Refusals and their forwarding probably take the missing CPU.
 - A refusal of a point read costs much of what the read does, so goodput cannot hold at ten times the capacity for such requests unless clients back off.
 - A server that only routes has no queue of its own.
 - A scan that waits for the local disk keeps its core permit meanwhile.

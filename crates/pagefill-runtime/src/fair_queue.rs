@@ -93,6 +93,14 @@ impl<W> FairQueue<W> {
         self.waiter_count
     }
 
+    /// Returns how many waiters can precede a new one of `tenant`. Its first waits for one of each other tenant.
+    pub fn count_competing_waiters(&self, tenant: TenantId) -> usize {
+        match self.count_tenant_waiters(tenant) {
+            0 => self.waiting_flow_count as usize,
+            _ => self.waiter_count,
+        }
+    }
+
     pub fn count_tenant_waiters(&self, tenant: TenantId) -> usize {
         self.flows.get(&tenant).map_or(0, |flow| flow.waiters.len())
     }
@@ -289,5 +297,9 @@ mod tests {
                 .as_millis()
         };
         assert_eq!([predict(1), predict(2)], [320, 5]);
+        assert_eq!(
+            [1, 2].map(|tenant| queue.count_competing_waiters(tenant)),
+            [64, 1]
+        );
     }
 }

@@ -44,16 +44,15 @@ impl Executor {
             .await?;
         // An open that has begun outlives the read, or clients with short deadlines would never finish one.
         let (replication, tenant) = (self.replication.clone(), tenant.clone());
-        let open = self.process.spawn(async move {
+        let open = tokio::spawn(async move {
             (
                 replication.open_replica(&tenant, Priority::Urgent).await,
                 admission,
             )
                 .0
         });
-        (open.await.ok().flatten()).unwrap_or_else(|| {
-            Err(ErrorKind::Unavailable
-                .with_message("the server stopped while it opened the tenant"))
+        open.await.unwrap_or_else(|_| {
+            Err(ErrorKind::Unavailable.with_message("the server failed while it opened the tenant"))
         })
     }
 

@@ -296,7 +296,7 @@ impl Scheduler {
     /// Fails if `demand` would wait too long for `resource`. It takes nothing.
     pub fn check_delay(&self, resource: Resource, demand: Demand) -> Result<(), Refusal> {
         let lane = &mut self.lanes.lock()[resource as usize];
-        let waiter_count = lane.queue.count_waiters();
+        let waiter_count = lane.queue.count_competing_waiters(demand.tenant);
         let cost_ahead = lane.queue.predict_cost_ahead(demand);
         (lane
             .delay_control
