@@ -38,7 +38,10 @@ def check_failover(cluster: Cluster, is_control: bool) -> str:
     time.sleep(2)
     status = cluster.call_admin("GET", "tenants/app", via=busy_router)
     assert status["owner"] == group[0].node_id, "the owner changed before the trigger"
-    cluster.execute_sql("app", INSERT_SQL, via=quiet_router)
+    # An owner that is short of CPU can refuse it, like the writes of the load.
+    while isinstance(error := try_sql(cluster, "app", INSERT_SQL, via=quiet_router), RequestError):
+        if error.code != "OVERLOADED":
+            raise error
     time.sleep(0.01 if is_control else 0.25)
     group[0].process.send_signal(signal.SIGKILL if "--kill" in sys.argv else signal.SIGSTOP)
     quiet_result = try_sql(cluster, "app", INSERT_SQL, via=quiet_router)
