@@ -28,6 +28,7 @@ On `ba42c1b` a saturated server refused nothing: its limits counted requests (1,
 
 - A neighbour's long statement was refused on a loaded machine, because one round of the queue exceeded the target. A tenant with no waiter now counts the waiting tenants, not the waiting requests, against the length below which nothing is refused.
 - **Inline runs briefly had a bug** that no release has: an abort before SQLite had emptied its page cache left uncommitted pages there, without their dependency. `dependency::read_after_an_aborted_inline_run_depends_on_the_cached_commit` covers it.
+- With 128 short requests never refused, bursts of a few hundred writes were refused on a loaded machine, though they were about to wait for the write lock anyway. The length is now 512 for a core. At 400 µs for a write, that allows 200 ms, which is over the target.
 - Slices of 10 ms sent every 12 ms statement through the queue twice.
 - `SCHED_FLAG_RESET_ON_FORK` would keep blocking threads from inheriting the short slice, but it resets a negative nice value too. They reset their slice when they start instead.
 - Revoking all core permits every 100 ms, to forget stuck statements, doubled the running threads for part of each period. It now happens only if a permit is that old.

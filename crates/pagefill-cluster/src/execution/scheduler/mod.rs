@@ -251,7 +251,7 @@ impl Scheduler {
     fn new(core_count: usize, worker_count: usize) -> Arc<Self> {
         let create_lane = |resource: Resource| {
             let (core_count, min_waiter_count) = match resource {
-                Resource::Turn => (worker_count, 128 * worker_count.min(4)),
+                Resource::Turn => (worker_count, 512 * worker_count.min(2)),
                 _ => (core_count, 3 * core_count.min(16)),
             };
             Lane {
