@@ -33,10 +33,6 @@ const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;
 /// A replicated commit is acknowledged only while a reachable bucket lacks at most this much.
 pub(crate) const MAX_BUCKET_LAG_BYTES: u64 = 4 << 20;
-/// A record leaves at half of that, so that commits go on while it is on its way.
-const FIRST_RECORD_BYTES: u64 = MAX_BUCKET_LAG_BYTES / 2;
-/// Later ones leave sooner meanwhile, since pages that wait to be sent use up the allowed lag.
-const PIPELINED_RECORD_BYTES: u64 = MAX_BUCKET_LAG_BYTES / 8;
 
 /// Writes are refused once an entry has not become durable for this long.
 pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -438,12 +434,9 @@ impl Owner {
             };
             (replica.driver)
                 .handle_event_if(Event::Submit(entry), || !self.stepped_down.is_cancelled());
-            let stored_bytes = self.commits.lock().stored_record_bytes;
-            let record_bytes = match flushed_bytes > stored_bytes {
-                true => PIPELINED_RECORD_BYTES,
-                false => FIRST_RECORD_BYTES,
-            };
-            if total_record_bytes - flushed_bytes.max(stored_bytes) >= record_bytes {
+            // Half of the allowed lag, so that commits go on while the record is on its way.
+            flushed_bytes = flushed_bytes.max(self.commits.lock().stored_record_bytes);
+            if total_record_bytes - flushed_bytes >= MAX_BUCKET_LAG_BYTES / 2 {
                 flushed_bytes = total_record_bytes;
                 replica.driver.handle_event(Event::Flush);
             }
