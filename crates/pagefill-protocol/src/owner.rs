@@ -22,7 +22,7 @@ const MAX_BATCH_BYTES: u64 = 4 << 20;
 const PERSISTENCE_TIMEOUT: Duration = Duration::from_millis(20);
 /// That timeout and the next delay grow by this many mean round trips. Queueing on busy servers is no
 /// stall, and a record for each entry would add to their load.
-const ROUND_TRIP_ALLOWANCE: u32 = 4;
+const ROUND_TRIP_ALLOWANCE: u32 = 8;
 /// A peer that no `Append` has told is told after this that an entry is durable, or stored.
 const DURABLE_NOTICE_DELAY: Duration = Duration::from_millis(5);
 const STORED_NOTICE_DELAY: Duration = Duration::from_secs(1);
