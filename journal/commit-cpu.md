@@ -38,7 +38,7 @@ Shares are of `perf` samples in the servers.
 | A frame for each page, so that a record copies its entries' frames | Encoding 9.0% and decoding 2.5%, beside 6.0% for SQL | Encoding 9.4% and decompression 0.8%, beside 7.9% for SQL |
 | A busy volume syncs every 30 s, not 5 | 5.5% | 0.6% in its `fdatasync` calls |
 | The last two, with SQL on the worker thread (`c03edcb`) | 330, and 0.24 PUTs | 480, and 0.05 PUTs |
-| Eight round trips in that timeout, not four, on a later build | 0.27 to 0.52 PUTs in four runs of 14 s | 0.08 PUTs and 552 for each core, in one |
+| Eight round trips in that timeout, not four, on a later build | 0.15 to 0.52 PUTs in five runs of 14 s | 0.08 PUTs and 552 for each core, in one |
 
 The suspicion about `PERSISTENCE_TIMEOUT` was right: a saturated server answers after more than 20 ms, so each entry became a
 record, which added to the load. The allowance follows only calls that wait for no disk, so a slow disk still sends
