@@ -18,7 +18,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use pagefill_format::{PageNumber, frame::get_pages_per_frame};
+use pagefill_format::PageNumber;
 use pagefill_hrana::{StreamRequest, Value, lexer::StatementKind};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -44,6 +44,8 @@ const MAX_DEPTH: usize = 4;
 const MAX_ROUND_COUNT: usize = 4;
 /// What a missing interior page is charged, as it is read together with its leaves.
 const SUBTREE_BYTES: u64 = 256 << 10;
+/// Smaller leaves share a frame of this size, which is read whole.
+const MIN_FRAME_BYTES: u64 = 4 << 10;
 /// The profile is stale after this many new runs, or after a quarter of all earlier ones if that is more.
 const MIN_RUNS_PER_UPDATE: u32 = 16;
 
@@ -268,8 +270,7 @@ impl Predictor {
             pages.retain(|page| !volume.is_being_read(*page));
             let estimate_bytes = |page: &PageNumber| match volume.is_subtree_root(*page) {
                 true => SUBTREE_BYTES,
-                // Small pages share a frame, which is read whole.
-                false => (volume.page_size.get() * get_pages_per_frame(volume.page_size)) as u64,
+                false => MIN_FRAME_BYTES.max(volume.page_size.get() as u64),
             };
             let (hash, byte_count) = (
                 prediction.compute_hash(),
