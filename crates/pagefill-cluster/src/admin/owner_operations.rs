@@ -47,6 +47,7 @@ impl OwnerOperations {
         let Some((replica, owner)) = self.replicas.find_owner(tenant) else {
             return Ok(Reply::Refused);
         };
+        let _activity = replica.keep_active();
         let perform = async {
             // An operation on the backup or the file covers every acknowledged commit.
             match timeout(DURABILITY_TIMEOUT, owner.ship_commits(&replica)).await {

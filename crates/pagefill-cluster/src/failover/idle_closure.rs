@@ -46,6 +46,7 @@ impl IdleClosure {
         let (streams, status) = (&owner.get_sessions().streams, replica.driver.get_status());
         replica.request_count.load(Relaxed) == 0
             && replica.active_at.lock().elapsed() >= self.process.options.tenant_idle_timeout
+            && !replica.has_running_operation()
             && streams.is_empty()
             && !streams.has_open_transaction()
             && !status.is_sealing

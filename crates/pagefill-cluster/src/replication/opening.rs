@@ -92,6 +92,7 @@ impl Replication {
 
             request_count: 0.into(),
             requests_per_second: 0.into(),
+            operations: Arc::default(),
             active_at: Instant::now().into(),
             extensions: Extensions::default(),
             closing: self.process.stopping.child_token(),

@@ -46,6 +46,8 @@ pub(crate) struct Replica {
     pub requests_per_second: AtomicU64,
     /// When `request_count` was last reset from above zero, or this server became the owner.
     pub active_at: Mutex<Instant>,
+    /// Each running operation of an operator holds a clone.
+    pub(super) operations: Arc<()>,
     pub extensions: Extensions,
     pub closing: CancellationToken,
 }
@@ -79,6 +81,16 @@ impl Replica {
     /// Runs `task` until the replica closes.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.closing.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Keeps the tenant from being closed as idle, until the result is dropped.
+    pub fn keep_active(&self) -> Arc<()> {
+        *self.active_at.lock() = Instant::now();
+        self.operations.clone()
+    }
+
+    pub fn has_running_operation(&self) -> bool {
+        Arc::strong_count(&self.operations) > 1
     }
 
     pub fn is_deleted(&self) -> bool {
