@@ -7,7 +7,7 @@ default timeout.
 from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 
-CASES = [Case(expected_failure="gc failed with UNAVAILABLE")]
+CASES = [Case()]
 
 
 def check_collection(cluster: Cluster, is_control: bool) -> str:
