@@ -105,6 +105,11 @@ impl WriteTable {
             .map(|(id, _)| *id)
     }
 
+    /// Returns whether `iter_unsettled_writes` still has the write `id`.
+    pub fn is_unsettled(&self, id: Ticket, ticket: Ticket) -> bool {
+        (self.writes.get(&id)).is_some_and(|write| write.has_committed || write.confirmed < ticket)
+    }
+
     /// Settles the write `id` for a read that began at `ticket`, if that is possible now.
     /// `is_router_silent` affects only who waits.
     pub fn settle_write(

@@ -1,7 +1,8 @@
 //! Runs an owner's `WriteTable`, which lets a read settle the writes that their clients have lost.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -14,7 +15,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::peers::{
     Peers,
-    request_lease::{RequestLease, confirmation::RouterCheck},
+    request_lease::{
+        RequestLease,
+        confirmation::{RouterCheck, RouterProbe},
+    },
 };
 
 const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,7 +37,16 @@ pub(crate) struct RegisteredWrites(Arc<Mutex<State>>);
 struct Write {
     id: Ticket,
     lease: Arc<RequestLease>,
+    /// Absent if this server is the router.
+    probe: Option<Arc<RouterProbe>>,
     ended: CancellationToken,
+}
+
+/// What a read has learned about a router since it began.
+#[derive(Clone, Copy)]
+struct RouterState {
+    is_confirmed: bool,
+    is_silent: bool,
 }
 
 /// Ends its write when it is dropped.
@@ -111,6 +124,7 @@ impl RegisteredWrites {
             let write = Write {
                 id: state.table.register_write(probe.is_some()),
                 lease: lease.clone(),
+                probe: probe.clone(),
                 ended: CancellationToken::new(),
             };
             state.writes.insert(write.id, write.clone());
@@ -150,57 +164,90 @@ impl RegisteredWrites {
         is_confirmed.await.then_some(registration)
     }
 
-    /// Returns once `write` is settled for a read that began at `ticket`.
-    async fn settle_write(&self, peers: &Arc<Peers>, write: Write, ticket: Ticket) {
-        let (lease, check) = (&write.lease, RouterCheck::new(&write.lease));
-        let (mut is_confirmed, mut is_router_silent) = (check.is_none(), false);
-        loop {
-            let (settlement, is_valid) = {
-                let (table, is_valid) = (&mut self.0.lock().table, lease.is_valid());
-                if is_confirmed {
-                    table.confirm_router(write.id, ticket);
+    /// Removes the first of `ids` that can be settled now, and returns the next one's write.
+    fn find_pending_write(
+        &self,
+        peers: &Arc<Peers>,
+        ids: &mut VecDeque<Ticket>,
+        ticket: Ticket,
+        router: RouterState,
+    ) -> Option<(Write, bool)> {
+        let State { table, writes } = &mut *self.0.lock();
+        while let Some(&id) = ids.front() {
+            if router.is_confirmed {
+                table.confirm_router(id, ticket);
+            }
+            if table.is_unsettled(id, ticket) {
+                let (write, is_valid) = (&writes[&id], writes[&id].lease.is_valid());
+                match table.settle_write(id, ticket, is_valid, router.is_silent) {
+                    Settlement::Settled => {}
+                    Settlement::Revoked => self.spawn_confirmation(peers, write.clone()),
+                    Settlement::Pending => return Some((write.clone(), is_valid)),
                 }
-                (
-                    table.settle_write(write.id, ticket, is_valid, is_router_silent),
-                    is_valid,
-                )
-            };
-            match settlement {
-                Settlement::Settled => return,
-                Settlement::Revoked => break,
-                Settlement::Pending => {}
             }
-            let check = check.as_ref().filter(|_| !is_confirmed);
-            let confirmation = check.map(|check| check.confirm_router(peers));
-            let outage = (check.filter(|_| !is_router_silent))
-                .map(|check| check.probe.wait_for_outage(peers));
-            tokio::select! {
-                biased;
-                () = write.ended.cancelled() => return,
-                Some(()) = OptionFuture::from(confirmation) => is_confirmed = true,
-                () = lease.wait_until_invalid(), if is_valid => {}
-                _ = lease.wait_until_valid(), if !is_valid && !lease.is_cancelled() => {}
-                Some(()) = OptionFuture::from(outage) => is_router_silent = true,
-            }
+            ids.pop_front();
         }
+        None
+    }
+
+    /// Lets a revoked `write` go on if its router answers.
+    fn spawn_confirmation(&self, peers: &Arc<Peers>, write: Write) {
         metrics::counter!("pagefill_revoked_writes_total").increment(1);
         let (writes, peers, ended) = (self.clone(), peers.clone(), write.ended.clone());
-        tokio::spawn(
-            ended.run_until_cancelled_owned(
-                async move { writes.confirm_router(&peers, &write).await },
-            ),
-        );
+        let confirm = async move { writes.confirm_router(&peers, &write).await };
+        tokio::spawn(ended.run_until_cancelled_owned(confirm));
+    }
+
+    /// Returns once the writes `ids` of one router are settled for a read that began at `ticket`.
+    /// They share one `check`, so the read's cost for each is a lookup.
+    async fn settle_router(
+        &self,
+        peers: &Arc<Peers>,
+        check: Option<RouterCheck>,
+        mut ids: VecDeque<Ticket>,
+        ticket: Ticket,
+    ) {
+        let check = check.as_ref();
+        let mut confirmation = pin!(OptionFuture::from(
+            check.map(|check| check.confirm_router(peers))
+        ));
+        let mut outage = pin!(OptionFuture::from(
+            check.map(|check| check.probe.wait_for_outage(peers))
+        ));
+        let mut router = RouterState {
+            is_confirmed: check.is_none(),
+            is_silent: false,
+        };
+        while let Some((write, is_valid)) = self.find_pending_write(peers, &mut ids, ticket, router)
+        {
+            let lease = &write.lease;
+            tokio::select! {
+                biased;
+                _ = &mut confirmation, if !router.is_confirmed => router.is_confirmed = true,
+                () = write.ended.cancelled() => {}
+                () = lease.wait_until_invalid(), if is_valid => {}
+                _ = lease.wait_until_valid(), if !is_valid && !lease.is_cancelled() => {}
+                _ = &mut outage, if !router.is_confirmed && !router.is_silent => router.is_silent = true,
+            }
+        }
     }
 
     /// Returns a future that ends once each write that was lost before this call has ended, or
     /// cannot begin to commit. Returns `None` if that holds already.
     pub fn settle_writes<'a>(&'a self, peers: &'a Arc<Peers>) -> Option<impl Future + 'a> {
         let State { table, writes } = &mut *self.0.lock();
-        let ticket = table.create_ticket();
-        let settlements = Vec::from_iter(
-            (table.iter_unsettled_writes(ticket))
-                .map(|id| Box::pin(self.settle_write(peers, writes[&id].clone(), ticket))),
-        );
-        (!settlements.is_empty()).then(|| join_all(settlements))
+        let (ticket, mut routers) = (table.create_ticket(), Vec::<(&Write, VecDeque<_>)>::new());
+        let get_address = |write: &Write| write.probe.as_ref().map(Arc::as_ptr);
+        for id in table.iter_unsettled_writes(ticket) {
+            let write = &writes[&id];
+            match (routers.iter_mut()).find(|(first, _)| get_address(first) == get_address(write)) {
+                Some((_, ids)) => ids.push_back(id),
+                None => routers.push((write, [id].into())),
+            }
+        }
+        let settle_router = |(first, ids): (&Write, _)| {
+            self.settle_router(peers, RouterCheck::new(&first.lease), ids, ticket)
+        };
+        (!routers.is_empty()).then(|| join_all(routers.into_iter().map(settle_router)))
     }
 }
