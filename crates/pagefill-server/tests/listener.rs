@@ -102,10 +102,10 @@ async fn preflight_allows_the_authorization_header() {
 #[tokio::test]
 async fn shutdown_serves_a_connection_in_the_accept_backlog() {
     use std::io::{Read, Write};
-    let (url, state, server) = start_server(Router::new().route("/ping", get(async || "pong")));
+    let (url, state, server) = start_server(Router::new().route("/echo", get(async || "pong")));
     // Nothing yields before the cancellation, so the runtime has not seen the connection by then.
     let mut stream = std::net::TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-    (stream.write_all(b"GET /ping HTTP/1.1\r\nHost: localhost\r\n\r\n")).unwrap();
+    (stream.write_all(b"GET /echo HTTP/1.1\r\nHost: localhost\r\n\r\n")).unwrap();
     state.shutdown.cancel();
     server.await.unwrap();
     let mut response = String::new();
