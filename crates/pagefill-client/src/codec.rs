@@ -130,6 +130,8 @@ pub(crate) struct Reply {
     pub results: Vec<Result<RequestResult, WireError>>,
     /// The body after its baton, without the result of a relayed request's probe.
     pub content: Bytes,
+    /// The tenant's epoch, if the request had a key.
+    pub epoch: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -198,6 +200,7 @@ pub(crate) fn decode_response(
         || split_baton(request.kind, body).map_or_else(|| body.clone(), |(_, content)| content);
     match (request.kind, request.baton_inspector) {
         (RequestKind::Dump | RequestKind::Heartbeat, _) => Ok(Reply {
+            epoch: None,
             baton: None,
             is_autocommit: true,
             results: Vec::new(),
@@ -239,6 +242,7 @@ fn decode_relayed(
         content = format!(r#","base_url":null,"results":{results}}}"#).into();
     }
     Ok(Reply {
+        epoch: None,
         is_autocommit: !baton.as_deref().is_some_and(inspector),
         baton,
         results: probe_result.into_iter().collect(),
@@ -307,6 +311,7 @@ fn decode_pipeline(request: &Request, body: &str, content: Bytes) -> Result<Repl
     });
     match (is_autocommit, results.collect()) {
         (Some(is_autocommit), Some(results)) if is_autocommit || baton.is_some() => Ok(Reply {
+            epoch: None,
             baton,
             is_autocommit,
             results,
@@ -357,6 +362,7 @@ fn decode_cursor(request: &Request, body: &str, content: Bytes) -> Result<Reply,
     }
     let probe_index = step_count - 1;
     Ok(Reply {
+        epoch: None,
         baton,
         is_autocommit: result.get_step_result(probe_index).is_some()
             || result.get_step_error(probe_index).is_some(),

@@ -6,12 +6,13 @@
 //!   valid for a single request.
 //! - A transaction is replayed only if no copy of its last request can have committed, and only while
 //!   the application has seen a response to each earlier one.
+//! - A keyed request never continues a stream in a tenant that was created after that stream got state.
 
 use hyper::header::HeaderValue;
 use pagefill_hrana::StreamRequest;
 use tokio::time::Instant;
 
-use crate::codec::{Failure, Reply};
+use crate::codec::{Failure, Remedy, Reply};
 use crate::connection_state::{ConnectionState, TRANSIENT_SETTING};
 use crate::effects::{Effects, TransactionFacts};
 use crate::request::{BatonInspector, Payload, Request};
@@ -49,6 +50,8 @@ pub(crate) struct Session {
     /// Whether the stream of `baton` may lack `state`.
     needs_restoration: bool,
     transaction: Option<OpenTransaction>,
+    /// The tenant's epoch when the stream got its state or its transaction.
+    stream_epoch: Option<u64>,
     may_have_written: bool,
     /// Whether a stream that had written has expired on a server that cannot pass its counters on.
     has_lost_counters: bool,
@@ -68,6 +71,7 @@ impl Session {
             state: ConnectionState::default(),
             needs_restoration: false,
             transaction: None,
+            stream_epoch: None,
             may_have_written: false,
             has_lost_counters: false,
             has_pending_auto_vacuum: false,
@@ -158,6 +162,9 @@ impl Session {
         let leaves_state = effects.may_leave_transaction || !next_state.is_empty();
         // Each repetition of an application's keyed request gets the same stream, in another session.
         let is_replayable = !self.has_transient_setting && application_key.is_none();
+        if self.transaction.is_none() && self.state.is_empty() {
+            self.stream_epoch = None;
+        }
         let safety = Safety {
             may_commit: effects.may_commit,
             is_in_transaction: self.transaction.is_some(),
@@ -166,6 +173,8 @@ impl Session {
                 || !self.state.is_empty()
                 || (leaves_state && !effects.closes_stream),
             application_key,
+            // The baton of a transaction is invalid in another tenant.
+            stream_epoch: self.stream_epoch.filter(|_| self.transaction.is_none()),
         };
         let (mut reply, transcript) = match &mut self.transaction {
             Some(transaction) => {
@@ -178,7 +187,8 @@ impl Session {
             None => {
                 let reply = self
                     .send_outside_transaction(&request, effects, safety, deadline)
-                    .await?;
+                    .await
+                    .map_err(|failure| self.expire_refused_stream(failure))?;
                 (reply, is_replayable.then(Transcript::new))
             }
         };
@@ -188,6 +198,10 @@ impl Session {
             next_state.apply_probe(&result);
         }
         self.record_effects(effects, reply.is_autocommit);
+        if self.stream_epoch.is_none() && (!reply.is_autocommit || !next_state.is_empty()) {
+            // A cursor has no key, so its epoch is that of the route.
+            self.stream_epoch = (reply.epoch).or_else(|| Some(self.router.get_route_tag()?.epoch));
+        }
         self.transaction = match &reply.baton {
             Some(baton) if !reply.is_autocommit => Some(OpenTransaction {
                 baton: baton.clone(),
@@ -206,6 +220,19 @@ impl Session {
             }
         };
         Ok(reply)
+    }
+
+    /// Reports a key that was refused with `stream_epoch` as `STREAM_EXPIRED`. The next request
+    /// restores the settings in the current tenant.
+    fn expire_refused_stream(&mut self, mut failure: Failure) -> Failure {
+        if failure.remedy == Some(Remedy::ReplaceKey)
+            && !failure.may_have_run
+            && self.stream_epoch.take().is_some()
+        {
+            let message = format!("the stream has expired: {}", failure.error.message());
+            failure = Failure::not_run(Error::new("STREAM_EXPIRED", message));
+        }
+        failure
     }
 
     fn record_effects(&mut self, effects: &Effects, is_autocommit: bool) {
@@ -275,6 +302,7 @@ impl Session {
             let safety = Safety {
                 is_in_transaction,
                 needs_key: true,
+                stream_epoch: self.stream_epoch,
                 ..Safety::default()
             };
             let result = match is_in_transaction {

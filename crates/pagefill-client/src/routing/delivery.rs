@@ -85,7 +85,7 @@ impl<'a> Delivery<'a> {
             Some(text) => Some(Key::from_application(text.clone())),
             None => safety
                 .needs_key
-                .then(|| router.tenant.create_key())
+                .then(|| router.tenant.create_key(safety.stream_epoch))
                 .flatten(),
         };
         Self {
@@ -309,7 +309,7 @@ impl<'a> Delivery<'a> {
     /// While no copy can have run, the next one is the first of a new key.
     fn renew_unused_key(&mut self) {
         if self.is_known_not_run() && self.runtime.is_some() {
-            self.key = self.router.tenant.create_key();
+            self.key = self.router.tenant.create_key(self.safety.stream_epoch);
             (self.next_attempt, self.has_sent_repeat) = (Attempt::First, false);
         }
     }

@@ -14,7 +14,7 @@ use pagefill_hrana::{CLIENT_HEADER, TIMEOUT_HEADER};
 use tokio::time::Instant;
 
 use super::Router;
-use super::key::{Attempt, Key};
+use super::key::{Attempt, Key, parse_position};
 use super::server::Server;
 use super::tenant::Target;
 use crate::Error;
@@ -127,7 +127,10 @@ impl Router {
                 Failure::possibly_run(Error::new("UNAVAILABLE", message))
             })?;
         (self.tenant).learn_from_response(response.headers(), &self.servers, &self.config);
-        let result = decode_response(request, &response, has_key);
+        let mut result = decode_response(request, &response, has_key);
+        if let Ok(reply) = &mut result {
+            reply.epoch = parse_position(response.headers()).map(|(epoch, _)| epoch);
+        }
         // A server that names the tenant's route is not itself the cause.
         if result.as_ref().is_err_and(Failure::is_server_fault) && self.get_route_tag().is_none() {
             server.record_failure();

@@ -63,24 +63,35 @@ fn get_unix_time_ms() -> i64 {
     (SystemTime::now().duration_since(UNIX_EPOCH)).map_or(0, |time| time.as_millis() as i64)
 }
 
+/// Returns the epoch and the txid in the headers of a keyed request's response.
+pub(super) fn parse_position(headers: &HeaderMap) -> Option<(u64, u64)> {
+    let (epoch, txid) = headers
+        .get(POSITION_HEADER)?
+        .to_str()
+        .ok()?
+        .split_once('.')?;
+    epoch.parse().ok().zip(txid.parse().ok())
+}
+
 impl KeyClock {
     pub fn learn_from_response(&mut self, headers: &HeaderMap) {
         let get_text = |name| headers.get(name)?.to_str().ok();
         if let Some(time_ms) = get_text(TIME_HEADER).and_then(|text| text.parse::<i64>().ok()) {
             self.offset_ms = time_ms.saturating_sub(get_unix_time_ms());
-            let position = get_text(POSITION_HEADER).and_then(|text| text.split_once('.'));
-            self.position =
-                position.and_then(|(epoch, txid)| epoch.parse().ok().zip(txid.parse().ok()));
+            self.position = parse_position(headers);
         }
     }
 
     /// A generator in the process would give the children of a `fork` the same keys.
-    pub fn create_key(&self) -> Option<Key> {
+    ///
+    /// `stream_epoch` replaces the position's epoch. Servers refuse the key if the tenant was created after it.
+    pub fn create_key(&self, stream_epoch: Option<u64>) -> Option<Key> {
         let mut bytes = [0; 16];
         getrandom::fill(&mut bytes).ok()?;
         let time_ms = get_unix_time_ms().saturating_add(self.offset_ms);
-        let mut bounds = match self.position {
-            Some((epoch, txid)) => format!("; time={time_ms}; position={epoch}.{txid}"),
+        let (epoch, txid) = self.position.unzip();
+        let mut bounds = match stream_epoch.or(epoch) {
+            Some(epoch) => format!("; time={time_ms}; position={epoch}.{}", txid.unwrap_or(0)),
             None => format!("; time={time_ms}"),
         };
         if can_send_heartbeats() {

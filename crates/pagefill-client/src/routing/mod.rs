@@ -43,6 +43,8 @@ pub(crate) struct Safety {
     /// Whether it can commit, or opens or continues a stream with state.
     pub needs_key: bool,
     pub application_key: Option<HeaderValue>,
+    /// The epoch in which its stream got state. A tenant that was created later refuses its key.
+    pub stream_epoch: Option<u64>,
 }
 
 /// A configuration's URLs, and whether it uses only those.

@@ -76,9 +76,9 @@ impl Tenant {
         (self.lock_state().keys_refused_at).is_none_or(|time| time.elapsed() >= KEY_RETRY_INTERVAL)
     }
 
-    pub fn create_key(&self) -> Option<Key> {
+    pub fn create_key(&self, stream_epoch: Option<u64>) -> Option<Key> {
         let clock = self.has_keys().then(|| self.lock_state().clock.clone())?;
-        clock.create_key()
+        clock.create_key(stream_epoch)
     }
 
     pub fn suspend_keys(&self) {
