@@ -1,7 +1,7 @@
 # A main benchmark whose inputs do not decide its result
 
 ## Problem
-The published first answer was 33 / 209 ms (median / p99), with 98.6% within 200 ms. That benchmark repeated four keys in nine requests of ten, used tenants of 200 MB on nearly idle servers, and sent only to servers that would survive. [Its figures](hot-key-figures.md) measured those choices. On the same release, the new benchmark gives 187 ms at the median, 52% within 200 ms and 8% failed; [docs/performance.md](../docs/performance.md#losing-a-rack) has the tables.
+The published first answer was 33 / 209 ms (median / p99), with 98.6% within 200 ms. That benchmark repeated four keys in nine requests of ten, used tenants of 200 MB on nearly idle servers, and sent only to servers that would survive. [Its figures](hot-key-figures.md) measured those choices. On the same release, the new benchmark gives 187 ms at the median, 52% within 200 ms and 8% failed; its tables are [below](#the-figures-of-0fdca77), and [docs/performance.md](../docs/performance.md#losing-a-rack) has the current ones.
 
 ## Owners that cannot be complete
 A real owner has the whole file, and the 768 tenants add up to 1.5 TB. An owner whose fill is paused misses on most Zipf draws, which would saturate the store before the fault.
@@ -38,9 +38,61 @@ The history is also all that a standby can learn from, so its length bounds the 
 ## What the first figures show
 - I expected busy servers to cost most. At 8% CPU, with a tenth of the traffic, requests whose entry server survived still took 143 / 410 ms, against 161 / 783. A join needs 3.2 round trips and a write 2.7 whatever the load.
 - Traffic that uses half of the CPU is 5.5 requests a second for the mean tenant. At 85 kB each, the lost tenants' misses alone need two thirds of their 0.7 MB/s, before ORM pages and fills. The egress queue reached 0.3 s in the first second at the median, and an ORM page took 2.7 s, against 0.7 s at the low rate.
-- **A build that halves the CPU of a request gets twice the traffic from the calibration, and the same egress.** Compare builds at `--rate 4210`.
+- **A build that halves the CPU of a request gets twice the traffic from the calibration, and the same egress.** Compare builds at one `--rate`: 4210 for 768 tenants, or 2807 for 512.
 - After a crash, a request to the lost entry server takes about 670 ms, and about 480 at the low rate. The probable cause is that Linux [frees a killed process's memory](benchmark-failover.md#a-crash-is-silent-at-first) before it closes its sockets.
 - Tenant size hardly matters, and the schema does: the held-out one read 1.4 MB for each request of the mix, against 85 kB.
 
 ## Not measured
 The outage lasts 3 s, so nothing shows the minutes of the fill. The lost tenants keep no transaction open across the fault. `campaign` shares this code, but has run only on loopback addresses, with 6 servers. Its `--steady-state` mode was removed with the old traffic.
+
+## The figures of `0fdca77`
+Times are in ms, as median / p99. There were 768 tenants, rounded to 200 MB, 500 MB, 1, 2.5, 6 or 30 GB, and standbys kept 2%. The servers, the mix, the losses and the store were those of [the manual](../docs/performance.md#conditions).
+
+Each lost tenant's next request, from the fault to the checked answer. **The goal of 200 ms at p99 is not met.** The figures pool three runs of `rack-loss --preset full --rounds 1 --rate 4210`, with seeds 0 to 2. Before the 12 faults, the servers used 43 to 53% of their cores.
+
+| The mix | Samples | Latency | Within 200 ms | Failed |
+|---|---|---|---|---|
+| **Every lost tenant** | 1,241 | **187 / failed** | **52%** | 8.1% |
+| The worst run | 399 | 204 / failed | 49% | 8.5% |
+| Crash: `bucket`; `replicated` | 286; 297 | 176; 163 at the median | 57%; 57% | 2.4%; 1.7% |
+| Silent failure: `bucket`; `replicated` | 355; 303 | 197; 237 at the median | 50%; 47% | 12%; 15% |
+| **The client's entry server survived** | 1,090 | **161 / 783** | **60%** | 0 |
+| Each run of those | 343 to 386 | 157 / 1,035, 168 / 895, 161 / 659 | 57 to 62% | 0 |
+
+The entry server is the one that the client tries first. If that crashed, a request takes about 670 ms at the median, and a write can get `OUTCOME_UNKNOWN`. If it fell silent, the request waits until the client's timeout.
+
+| Entry server survived | Samples | Latency | Within 200 ms | Hits | Store round trips | Store requests | kB |
+|---|---|---|---|---|---|---|---|
+| Indexed read | 424 | 91 / 350 | 94% | 10% | 1.0 | 4.6 | 15 |
+| List of 20 rows | 251 | 167 / 539 | 68% | 14% | 1.6 | 25 | 92 |
+| Join | 196 | 283 / 1,462 | 21% | 14% | 3.3 | 55 | 200 |
+| Write | 219 | 275 / 665 | 18% | 9% | 2.8 | 18 | 107 |
+| Full-text search | 39 | 230 / 587 | 31% | 3% | 2.1 | 44 | 778 |
+| Three reads in a transaction | 73 | 185 / 557 | 56% | 0% | 1.8 | 35 | 128 |
+| ORM page of 15 statements | 74 | 2,692; a third fail | 1% | 3% | 8.9 | 65 | 502 |
+
+A hit reads no page from the store. Store figures are [means](../tools/pagefill-bench/README.md#the-main-benchmark), and the p99 of under 100 samples is their maximum. Size matters little: the mix's median is 146 to 167 for each size from 200 MB to 30 GB.
+
+| Variation, one run each | Samples | Within 200 ms | Entry server survived |
+|---|---|---|---|
+| `--long-tail`: long-tailed store latency, and handshakes of 20 ms | 412 | 45% | 196 / 1,194 |
+| `--rate 421`: servers at 8% CPU | 411 | 62% | 143 / 410 |
+| `--held-out`: the schema that is kept out of tuning | 83 | 35% | 389 / failed |
+| The other tenants in that run, whose servers were at 57% CPU | 342 | 36% | 258 / 2,868 |
+
+**The following seconds are slower.** The lost tenants' misses and fills saturate the store's egress, whose queue reaches 0.2 to 1.4 s. No tenant failed over from a live server, and all 92,161 acknowledged writes were read back.
+
+| Median | Before the fault | The first second | The next two |
+|---|---|---|---|
+| Lost tenants' reads; writes | | 313; 579 | 1,297; 2,569, and 24% fail |
+| Other tenants' reads; writes | 2.3; 46 | 6.6; 144 | 12; 633 |
+| Other tenants' reads of missing pages | 58 | 171 | 708 |
+
+### CPU for each request
+One run of `cpu --duration 3s --postgres /usr/lib/postgresql/15/bin`. Three servers with one core each hold 200 `replicated` tenants of 5 MB. PostgreSQL 15 runs the same prepared statements on one such table, on the same cores, with two synchronous standbys for commits. CPU time is summed over all servers.
+
+| | pagefill | PostgreSQL |
+|---|---|---|
+| Point read through `pagefill-client`, µs: on the owner; forwarded | 200; 220 | 39 |
+| Point read through plain Hrana, µs: on the owner; forwarded | 179; 208 | |
+| Commits for each second of CPU | 446, with 1.07 PUTs each | 4,540 |
