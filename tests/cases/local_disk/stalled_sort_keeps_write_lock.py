@@ -24,6 +24,7 @@ CASES = [
         bug=212,
         flags="--repeated",
         expected_failure=r"did, and [12] failed: \{'OVERLOADED: another transaction has held the write lock for 8s'\}",
+        intermittent="a write fails only if it queues behind two stalled statements, as in 13 of 16 runs",
     ),
 ]
 
