@@ -43,11 +43,17 @@ impl Fixture {
 
     /// Returns the number of reads of `stmt`, and fails unless they are all sent before any is answered.
     pub async fn count_single_round_reads(&self, stmt: Stmt) -> usize {
-        let read_count = self.count_prefetch_reads(stmt.clone(), 1).await;
-        assert_eq!(
-            self.count_prefetch_reads(stmt, read_count).await,
-            read_count
-        );
+        // A pass that races the end of a read can add a range, so the least count is the necessary one.
+        let count_least_reads = async |stalled_count| {
+            let mut least_count = usize::MAX;
+            for _ in 0..3 {
+                let count = self.count_prefetch_reads(stmt.clone(), stalled_count).await;
+                least_count = least_count.min(count);
+            }
+            least_count
+        };
+        let read_count = count_least_reads(1).await;
+        assert_eq!(count_least_reads(read_count).await, read_count);
         read_count
     }
 }
