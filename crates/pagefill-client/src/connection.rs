@@ -198,6 +198,11 @@ impl Connection {
         self.stream.is_in_transaction()
     }
 
+    /// Returns `last_insert_rowid()` as of the last result, a script's included.
+    pub fn get_last_insert_rowid(&self) -> Option<i64> {
+        self.last_insert_rowid
+    }
+
     /// Returns whether the open transaction can only be rolled back.
     pub fn has_lost_transaction(&self) -> bool {
         self.stream.get_abort_error().is_some()
