@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CpuQuota, Durability, Epoch, FormatError, LayerDescriptor, LayerId, LogState, PageSize,
-    Position, StandbyCachePercent, TenantName, Txid,
+    Position, StandbyCachePercent, StatementTimeout, TenantName, Txid,
     envelope::{CHECKSUM_BYTES, Envelope, append_checksum, serialize_value},
     layer::MAX_COUNTER,
     version1,
@@ -119,6 +119,8 @@ pub struct Manifest {
     pub standby_cache_percent: Option<StandbyCachePercent>,
     /// It needs version 3 too.
     pub cpu_quota: Option<CpuQuota>,
+    /// `None` for each server's `--statement-timeout`. Any other value needs version 4.
+    pub statement_timeout: Option<StatementTimeout>,
 }
 
 impl Manifest {
@@ -141,6 +143,7 @@ impl Manifest {
             size_quota_bytes: None,
             standby_cache_percent: None,
             cpu_quota: None,
+            statement_timeout: None,
         }
     }
 
@@ -220,22 +223,26 @@ fn validate_chain(layers: &[LayerDescriptor], last_txid: Txid) -> Result<(), For
 impl Envelope for Manifest {
     const NAME: &'static str = "manifest";
     const MAGIC: [u8; 4] = *b"PFMF";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 
-    /// Version 2 lacks `standby_cache_percent` and `cpu_quota`.
+    /// Version 3 lacks `statement_timeout`, and version 2 also `standby_cache_percent` and `cpu_quota`.
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Vec<u8>> {
         match version {
-            2 => Some([body, &[0, 0]].concat()),
+            2 => Some([body, &[0, 0, 0]].concat()),
+            3 => Some([body, &[0]].concat()),
             _ => version1::upgrade_body::<version1::Manifest, Self>(version, body),
         }
     }
 
-    /// Writes version 2 if that can hold the manifest.
+    /// Writes the lowest version from 2 on that can hold the manifest.
     fn encode(&self) -> Bytes {
-        let fits_version_2 = self.standby_cache_percent.is_none() && self.cpu_quota.is_none();
-        let version = if fits_version_2 { 2 } else { Self::VERSION };
+        let (version, omitted_field_count) = match self {
+            _ if self.statement_timeout.is_some() => (Self::VERSION, 0),
+            _ if self.standby_cache_percent.is_some() || self.cpu_quota.is_some() => (3, 1),
+            _ => (2, 3),
+        };
         let mut bytes = serialize_value(&(Self::MAGIC, version, self), CHECKSUM_BYTES);
-        bytes.truncate(bytes.len() - 2 * usize::from(fits_version_2));
+        bytes.truncate(bytes.len() - omitted_field_count);
         append_checksum(bytes)
     }
 
@@ -299,6 +306,15 @@ mod tests {
         assert_eq!(Manifest::decode(&manifest.encode()).unwrap(), manifest);
     }
 
+    #[test]
+    fn only_a_statement_timeout_needs_version_4() {
+        let mut manifest = Manifest::new_tombstone();
+        manifest.statement_timeout = Some("90s".parse().unwrap());
+        assert_eq!(manifest.encode(), GOLDEN_VERSION_4);
+        assert_eq!(Manifest::decode(GOLDEN_VERSION_4).unwrap(), manifest);
+    }
+
+    const GOLDEN_VERSION_4: &[u8] = b"PFMF\x04\0\0\x02\x80 \0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\x90\xbf\x05\x1c\x13\xc7\xae";
     const GOLDEN_VERSION_3: &[u8] =
         b"PFMF\x03\0\0\x02\x80 \0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\x19\x01\xf4\x03O\xc3\xac\xcc";
 }

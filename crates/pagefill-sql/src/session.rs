@@ -33,6 +33,7 @@ pub struct Session {
     spool: Option<SpoolReader>,
     is_closed: bool,
     initial_foreign_keys: bool,
+    default_statement_timeout: Duration,
     /// Estimated size of the current pipeline's response.
     response_bytes: u64,
     /// Present from `enable_row_encoding` to `encode_response`.
@@ -53,6 +54,7 @@ impl Session {
     ) -> rusqlite::Result<Self> {
         Ok(Self {
             initial_foreign_keys: connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?,
+            default_statement_timeout: limits.statement_timeout,
             executor: Executor::new(connection, limits, take_file_failure)?,
             stored_sql: StoredSql::default(),
             spool: None,
@@ -78,6 +80,11 @@ impl Session {
     /// Applies to the following requests.
     pub fn set_pacer(&mut self, pacer: Option<Arc<dyn crate::Pacer>>) {
         self.executor.sandbox.lock().progress.pacer = pacer;
+    }
+
+    /// Applies to the following requests. `None` restores the timeout of the session's limits.
+    pub fn set_statement_timeout(&mut self, timeout: Option<Duration>) {
+        self.executor.limits.statement_timeout = timeout.unwrap_or(self.default_statement_timeout);
     }
 
     /// Applies to the following requests. A new session serves [`ClientProfile::Hrana`].

@@ -8,7 +8,7 @@ use futures::{
 };
 use pagefill_format::{
     BootPack, CpuQuota, FormatError, LayerId, Manifest, Position, StandbyCachePercent,
-    TenantLifecycle, TenantName, compute_checksum, envelope::Envelope,
+    StatementTimeout, TenantLifecycle, TenantName, compute_checksum, envelope::Envelope,
 };
 use pagefill_store::{ListEntry, Priority, Store, Version};
 
@@ -165,6 +165,14 @@ impl TenantBucket {
 
     pub async fn set_cpu_quota(&self, cpu_quota: Option<CpuQuota>) -> Result<(), StorageError> {
         self.update_active_manifest(|manifest| manifest.cpu_quota = cpu_quota)
+            .await
+    }
+
+    pub async fn set_statement_timeout(
+        &self,
+        timeout: Option<StatementTimeout>,
+    ) -> Result<(), StorageError> {
+        self.update_active_manifest(|manifest| manifest.statement_timeout = timeout)
             .await
     }
 

@@ -8,7 +8,7 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration
 use futures::TryStreamExt;
 use pagefill_format::{
     CpuQuota, Durability, Epoch, FormatError, LayerId, LayerKind, LogState, Manifest, Position,
-    Slot, StandbyCachePercent, TenantLifecycle, TenantName, Txid,
+    Slot, StandbyCachePercent, StatementTimeout, TenantLifecycle, TenantName, Txid,
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
 };
 use pagefill_scratch::VerifiedFile;
@@ -40,6 +40,7 @@ pub struct InitialSettings {
     pub size_quota_bytes: Option<u64>,
     pub cpu_quota: Option<CpuQuota>,
     pub standby_cache_percent: StandbyCachePercent,
+    pub statement_timeout: Option<StatementTimeout>,
 }
 
 impl InitialSettings {
@@ -47,6 +48,7 @@ impl InitialSettings {
         manifest.state.durability = self.durability.unwrap_or(manifest.state.durability);
         manifest.size_quota_bytes = self.size_quota_bytes;
         manifest.cpu_quota = self.cpu_quota;
+        manifest.statement_timeout = self.statement_timeout;
         manifest.set_standby_cache_percent(self.standby_cache_percent);
         Ok(())
     }

@@ -68,6 +68,7 @@ pub(crate) async fn withdraw_sweep_request(
 /// Moves the active tenant, whose log ends in the state `end`, to `deleted_tenants`.
 fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, now_ms: u64) {
     (manifest.standby_cache_percent, manifest.cpu_quota) = (None, None);
+    manifest.statement_timeout = None;
     let deleted = DeletedTenant {
         deleted_at_ms: now_ms,
         tokens_valid_from_ms: manifest.tokens_valid_from_ms,

@@ -3,7 +3,9 @@
 use std::{iter::zip, time::Duration};
 
 use futures::future::join_all;
-use pagefill_format::{CpuQuota, NodeIdentity, Ownership, StandbyCachePercent, TenantName};
+use pagefill_format::{
+    CpuQuota, NodeIdentity, Ownership, StandbyCachePercent, StatementTimeout, TenantName,
+};
 use pagefill_storage::{
     COLLECTION_GRACE, InitialSettings, Log, RestoreTarget, StorageError, TenantBucket,
     create_empty_tenant_with_settings, fork_tenant_with_settings,
@@ -21,7 +23,7 @@ use crate::{
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The first write version whose manifests may hold `standby_cache_percent` and `cpu_quota`.
+/// The first write version whose manifests may hold `standby_cache_percent`, `cpu_quota` and `statement_timeout`.
 const SETTINGS_WRITE_VERSION: u32 = 4;
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
@@ -73,6 +75,8 @@ impl TenantCommands {
         self.check_standby_cache_percent(settings.standby_cache_percent)
             .await?;
         self.check_write_version("cpu_quota", settings.cpu_quota.is_some())
+            .await?;
+        self.check_write_version("statement_timeout", settings.statement_timeout.is_some())
             .await?;
         match seed {
             Some((source, target)) => {
@@ -192,6 +196,19 @@ impl TenantCommands {
             .await?;
         (TenantBucket::new(&self.process.store, tenant).set_cpu_quota(cpu_quota)).await?;
         self.announce_manifest(tenant, "the CPU quota", false).await
+    }
+
+    /// Sets or removes the tenant's statement timeout, and returns once its group enforces that.
+    pub async fn set_statement_timeout(
+        &self,
+        tenant: &TenantName,
+        timeout: Option<StatementTimeout>,
+    ) -> Result<(), RequestError> {
+        self.check_write_version("statement_timeout", timeout.is_some())
+            .await?;
+        (TenantBucket::new(&self.process.store, tenant).set_statement_timeout(timeout)).await?;
+        self.announce_manifest(tenant, "statement_timeout", false)
+            .await
     }
 
     /// Sets how much of the tenant its standby keeps, and returns once its group knows that.

@@ -162,6 +162,7 @@ impl Job {
             && self.connection.is_none()
             && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
         let observation = database.predictor.observe_request(&self.workload);
+        let statement_timeout = self.replica.log.lock_head().manifest.statement_timeout;
         let mut run_count = 0;
         let (mut connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
@@ -170,6 +171,7 @@ impl Job {
             };
             connection.session.set_counters(self.baton.counters);
             connection.session.enable_row_encoding();
+            (connection.session).set_statement_timeout(statement_timeout.map(Into::into));
             if let Some(slicer) = &self.slicer {
                 connection.set_pacer(slicer.clone());
             }

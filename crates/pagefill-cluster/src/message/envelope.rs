@@ -15,7 +15,9 @@ use tokio::time::Instant;
 
 use crate::{
     message::{
-        Reply, version3,
+        Reply,
+        status::TenantStatus,
+        version3,
         wire::{LeaseTerm, Message, Response, encode_message},
     },
     version::VersionRange,
@@ -55,6 +57,7 @@ mod tag {
     pub const CPU_QUOTAS: u32 = 30;
     pub const CLIENT_TIMEOUT: u32 = 31;
     pub const RETRY_AFTER: u32 = 32;
+    pub const STATEMENT_TIMEOUTS: u32 = 70;
 }
 
 /// What accompanies a message.
@@ -78,6 +81,50 @@ impl FieldList {
     fn decode_field<T: DeserializeOwned>(&self, tag: u32) -> postcard::Result<Option<T>> {
         let field = self.0.iter().find(|(other, _)| *other == tag);
         (field.map(|(_, bytes)| postcard::from_bytes(bytes))).transpose()
+    }
+
+    /// Adds the fields of each `TenantStatus` in `response` that version 3 lacks.
+    fn with_status_fields(self, response: &Response) -> Self {
+        fn list_values<T>(
+            statuses: &[TenantStatus],
+            get: fn(&TenantStatus) -> T,
+        ) -> Option<Vec<T>> {
+            Some(statuses.iter().map(get).collect())
+        }
+        let Response::Reply(Reply::Tenants(statuses)) = response else {
+            return self;
+        };
+        let percents = list_values(statuses, |status| status.standby_cache_percent);
+        let timeouts = list_values(statuses, |status| status.statement_timeout);
+        self.with_field(
+            tag::CPU_QUOTAS,
+            list_values(statuses, |status| status.cpu_quota),
+        )
+        .with_field(tag::STANDBY_CACHE_PERCENTS, percents)
+        .with_field(tag::STATEMENT_TIMEOUTS, timeouts)
+    }
+
+    fn decode_status_field<T: DeserializeOwned>(
+        &self,
+        tag: u32,
+        statuses: &mut [TenantStatus],
+        get_field: fn(&mut TenantStatus) -> &mut T,
+    ) -> postcard::Result<()> {
+        let values: Vec<T> = self.decode_field(tag)?.unwrap_or_default();
+        for (status, value) in statuses.iter_mut().zip(values) {
+            *get_field(status) = value;
+        }
+        Ok(())
+    }
+
+    fn decode_status_fields(&self, statuses: &mut [TenantStatus]) -> postcard::Result<()> {
+        self.decode_status_field(tag::CPU_QUOTAS, statuses, |status| &mut status.cpu_quota)?;
+        self.decode_status_field(tag::STANDBY_CACHE_PERCENTS, statuses, |status| {
+            &mut status.standby_cache_percent
+        })?;
+        self.decode_status_field(tag::STATEMENT_TIMEOUTS, statuses, |status| {
+            &mut status.statement_timeout
+        })
     }
 }
 
@@ -130,20 +177,9 @@ pub(crate) fn encode_response(
     }
     let cause = response.get_error_mut().and_then(|error| error.cause);
     let retry_after = response.get_error_mut().and_then(|error| error.retry_after);
-    let (percents, cpu_quotas): (Option<Vec<_>>, Option<Vec<_>>) = match &response {
-        Response::Reply(Reply::Tenants(statuses)) => Some(
-            (statuses
-                .iter()
-                .map(|status| (status.standby_cache_percent, status.cpu_quota)))
-            .unzip(),
-        ),
-        _ => None,
-    }
-    .unzip();
     let list = FieldList::default()
         .with_field(tag::RETRY_AFTER, retry_after)
-        .with_field(tag::CPU_QUOTAS, cpu_quotas)
-        .with_field(tag::STANDBY_CACHE_PERCENTS, percents)
+        .with_status_fields(&response)
         .with_field(tag::LEASE_CLOCK, Some(lease_clock))
         .with_field(tag::ERROR_CAUSE, cause);
     encode_message(&(Ok::<_, Rejection>(response), list))
@@ -169,14 +205,7 @@ pub(crate) fn decode_response(
             error.retry_after = list.decode_field(tag::RETRY_AFTER)?;
         }
         if let Response::Reply(Reply::Tenants(statuses)) = &mut response {
-            let percents: Option<Vec<_>> = list.decode_field(tag::STANDBY_CACHE_PERCENTS)?;
-            for (status, percent) in statuses.iter_mut().zip(percents.unwrap_or_default()) {
-                status.standby_cache_percent = percent;
-            }
-            let cpu_quotas: Option<Vec<_>> = list.decode_field(tag::CPU_QUOTAS)?;
-            for (status, cpu_quota) in statuses.iter_mut().zip(cpu_quotas.unwrap_or_default()) {
-                status.cpu_quota = cpu_quota;
-            }
+            list.decode_status_fields(statuses)?;
         }
         list.decode_field(tag::LEASE_CLOCK)?
     };

@@ -2,7 +2,9 @@
 
 use std::{fmt, path::PathBuf};
 
-use pagefill_format::{CpuQuota, Durability, Epoch, StandbyCachePercent, TenantName, Txid};
+use pagefill_format::{
+    CpuQuota, Durability, Epoch, StandbyCachePercent, StatementTimeout, TenantName, Txid,
+};
 use pagefill_storage::LogHead;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
@@ -77,6 +79,13 @@ pub struct TenantStatus {
         deserialize_with = "deserialize_from_json"
     )]
     pub cpu_quota: Option<CpuQuota>,
+    /// It is a tagged field too. `None` for the owner's `--statement-timeout`.
+    #[serde(
+        default,
+        serialize_with = "serialize_in_json",
+        deserialize_with = "deserialize_from_json"
+    )]
+    pub statement_timeout: Option<StatementTimeout>,
     pub layer_count: usize,
     /// The size in the bucket of the current layers.
     pub stored_bytes: u64,
@@ -129,6 +138,7 @@ impl TenantStatus {
             standby_bytes: 0,
             standby_cache_percent: StandbyCachePercent::DEFAULT,
             cpu_quota: None,
+            statement_timeout: None,
             layer_count: 0,
             stored_bytes: 0,
             size_quota_bytes: None,
@@ -152,6 +162,7 @@ impl TenantStatus {
             size_quota_bytes: head.manifest.size_quota_bytes,
             standby_cache_percent: head.manifest.standby_cache_percent.unwrap_or_default(),
             cpu_quota: head.manifest.cpu_quota,
+            statement_timeout: head.manifest.statement_timeout,
             ..Self::new_unopened(name)
         }
     }

@@ -9,7 +9,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use pagefill_cluster::{Node, Operation, TenantStatus};
-use pagefill_format::{CpuQuota, Durability, Epoch, StandbyCachePercent, TenantName, Txid};
+use pagefill_format::{
+    CpuQuota, Durability, Epoch, StandbyCachePercent, StatementTimeout, TenantName, Txid,
+};
 use pagefill_storage::{InitialSettings, RestoreTarget};
 use serde::{Deserialize, Deserializer, de::Error};
 use serde_json::Value;
@@ -103,6 +105,8 @@ struct TenantFields {
     standby_cache_percent: Option<StandbyCachePercent>,
     #[serde(default, deserialize_with = "deserialize_cpu_quota")]
     cpu_quota: Option<Option<CpuQuota>>,
+    #[serde(default, deserialize_with = "deserialize_statement_timeout")]
+    statement_timeout: Option<Option<StatementTimeout>>,
     seed: Option<Seed>,
 }
 
@@ -171,6 +175,21 @@ fn deserialize_cpu_quota<'de, D: Deserializer<'de>>(
     Ok(Some(Some(quota.map_err(D::Error::custom)?)))
 }
 
+/// Accepts a text such as `"90s"`, or `null` or `"default"` for the server's `--statement-timeout`.
+fn deserialize_statement_timeout<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<StatementTimeout>>, D::Error> {
+    let timeout = match Value::deserialize(deserializer)? {
+        Value::Null => return Ok(Some(None)),
+        Value::String(text) if text.trim().eq_ignore_ascii_case("default") => {
+            return Ok(Some(None));
+        }
+        Value::String(text) => text.parse(),
+        value => value.to_string().parse(),
+    };
+    Ok(Some(Some(timeout.map_err(D::Error::custom)?)))
+}
+
 async fn create_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<TenantFields>,
@@ -179,6 +198,7 @@ async fn create_tenant(
         durability: body.durability,
         size_quota_bytes: body.size_quota.flatten(),
         cpu_quota: body.cpu_quota.flatten(),
+        statement_timeout: body.statement_timeout.flatten(),
         standby_cache_percent: body.standby_cache_percent.unwrap_or_default(),
     };
     let seed = match body.seed {
@@ -204,6 +224,7 @@ async fn update_tenant(
         size_quota,
         standby_cache_percent,
         cpu_quota,
+        statement_timeout,
         seed,
     } = body;
     if seed.is_some() {
@@ -214,10 +235,11 @@ async fn update_tenant(
     if durability.is_none()
         && size_quota.is_none()
         && cpu_quota.is_none()
+        && statement_timeout.is_none()
         && standby_cache_percent.is_none()
     {
         return Err(ApiError::invalid_request(
-            "the body must have `durability`, `size_quota`, `cpu_quota` or `standby_cache_percent`",
+            "the body must have `durability`, `size_quota`, `cpu_quota`, `statement_timeout` or `standby_cache_percent`",
         ));
     }
     if let Some(size_quota_bytes) = size_quota {
@@ -229,6 +251,10 @@ async fn update_tenant(
     if let Some(cpu_quota) = cpu_quota {
         node.tenants.set_cpu_quota(&tenant, cpu_quota).await?;
         tracing::info!(%tenant, ?cpu_quota, "set CPU quota");
+    }
+    if let Some(timeout) = statement_timeout {
+        node.tenants.set_statement_timeout(&tenant, timeout).await?;
+        tracing::info!(%tenant, ?timeout, "set statement_timeout");
     }
     if let Some(percent) = standby_cache_percent {
         (node.tenants.set_standby_cache_percent(&tenant, percent)).await?;

@@ -348,6 +348,41 @@ async fn invalid_quota_is_an_argument_error() {
 }
 
 #[tokio::test]
+async fn statement_timeout_is_stored_with_one_tenant_and_needs_a_unit() {
+    const ENDLESS_QUERY: &str =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
+    let (_fixture, cluster) = start_with_tenants(2, "bucket").await;
+    let admin = AdminClient::new(&cluster.servers[0].url());
+    let set_timeout = |value| admin.update_tenant("acme", json!({"statement_timeout": value}));
+    set_timeout(json!("0.05 s")).await.unwrap();
+    for server in &cluster.servers {
+        let status = expect_json(build_admin_command(server, &["quota", "acme", "--json"])).await;
+        assert_eq!(status["statement_timeout"], "50ms");
+    }
+    let (_, client) = locate_owner(&cluster).await;
+    let error = client.execute("acme", ENDLESS_QUERY).await.unwrap_err();
+    assert!(
+        error.to_string().contains("statement-timeout is 50ms"),
+        "{error}"
+    );
+    assert_eq!(
+        run_json(&cluster, "quota idle").await["statement_timeout"],
+        Value::Null
+    );
+
+    for value in [json!(30), json!("30"), json!("0s"), json!("2 days")] {
+        let error = format!("{:#}", set_timeout(value).await.unwrap_err());
+        assert!(error.contains("with a unit from 1ms to 24h"), "{error}");
+    }
+    set_timeout(Value::Null).await.unwrap();
+    assert_eq!(
+        run_json(&cluster, "quota acme").await["statement_timeout"],
+        Value::Null
+    );
+    assert_eq!(count_rows(&client, "acme", "items").await, 1000);
+}
+
+#[tokio::test]
 async fn standby_cache_is_shown_and_set_and_refuses_other_values_than_0_to_100() {
     let (_fixture, cluster) = start_with_tenants(1, "bucket").await;
     for (arguments, expected) in [("", 5), (" 25%", 25), ("", 25), (" 0", 0), (" 100", 100)] {
