@@ -31,8 +31,9 @@ class RolledBackTest(TestCase):  # type: ignore[misc]
         self.assertEqual(Group.objects.count(), 1)
 
     def test_query_fails_as_on_a_tenant(self) -> None:
-        with self.assertRaisesRegex(OperationalError, "no such function: REGEXP"):
-            Group.objects.filter(name__regex="a").count()
+        Group.objects.create(name="a")
+        with self.assertRaisesRegex(OperationalError, "look-around"):
+            Group.objects.filter(name__regex="(?=a)").count()
 
 
 class FlushedTest(TransactionTestCase):  # type: ignore[misc]

@@ -18,7 +18,6 @@ from django.core.management.color import no_style
 from django.db import (
     DatabaseError,
     IntegrityError,
-    NotSupportedError,
     OperationalError,
     connections,
     models,
@@ -556,12 +555,13 @@ class BackendTest(DjangoTestCase):
             lookups += [functions.ExtractSecond(time), functions.ExtractWeek(date)]
             # A filter compares the text, which the conversion of a result would normalize.
             lookups += [functions.Cast(lookup, models.TextField()) for lookup in lookups]
+            accounts = Account.objects.order_by("pk")
             with timezone.override("UTC"):
-                return list(Account.objects.order_by("pk").values_list(*lookups))
+                rows = list(accounts.values_list(*lookups))
+            with timezone.override("America/St_Johns"):
+                return rows + list(accounts.values_list(*lookups)[:40])
 
         actual = evaluate_lookups()
-        with timezone.override("Asia/Tokyo"), self.assertRaises(NotSupportedError):
-            Account.objects.filter(opened_at__day=1).count()
         self.open_database(ENGINE="django.db.backends.sqlite3", NAME=":memory:")
         self.assertEqual(actual, evaluate_lookups())
 

@@ -10,7 +10,6 @@ SUITE_TIMEOUT_SECONDS = 600
 # The tests that pass only on a file, by a part of their name, with the error that they get.
 # docs/orms.md lists each difference.
 EXPECTED_ERRORS = {
-    "regexp_match": "no such function: REGEXP",
     # Its schema has an invalid foreign key, and a file has foreign keys off.
     "UnicodeSchemaTest": "foreign key mismatch",
     # These need a second isolation level.

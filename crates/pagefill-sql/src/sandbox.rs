@@ -119,6 +119,9 @@ impl Sandbox {
             let mut sandbox = shared.lock();
             sandbox.has_rolled_back |= sandbox.was_in_transaction;
         }))?;
+        let shared = sandbox.clone();
+        let should_interrupt = Arc::new(move || shared.lock().should_interrupt());
+        pagefill_functions::register_interruptible_functions(connection, should_interrupt)?;
         let argument = Arc::as_ptr(&sandbox).cast_mut().cast();
         // SAFETY: the handle is valid, and the hooks above hold the sandbox for as long as the
         // connection can prepare or run a statement.

@@ -23,6 +23,7 @@ class DatabaseFeatures(features.DatabaseFeatures):  # type: ignore[misc]
     # Django derives these from the version of Python's own SQLite.
     can_alter_table_drop_column = True
     can_return_columns_from_insert = True
+    supports_regex_backreferencing = False
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):  # type: ignore[misc]

@@ -12,6 +12,7 @@ mod view_rowids;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use pagefill_functions::register_functions;
 use rusqlite::Connection;
 
 pub use computed_indexes::rebuild_stale_indexes;
@@ -32,7 +33,9 @@ pub struct CheckOptions {
 #[error("the integrity check failed")]
 pub struct IntegrityCheckFailure;
 
+/// Leaves the servers' functions registered on `connection`, for the checks and repairs that follow.
 fn check_schema(connection: &Connection) -> Result<()> {
+    register_functions(connection)?;
     extensions::check_extensions(connection)?;
     view_rowids::check_view_rowids(connection)
 }

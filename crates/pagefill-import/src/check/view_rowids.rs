@@ -93,6 +93,7 @@ impl ExplainRequest {
 
     fn explain_statements(&self) -> Result<Vec<Program>> {
         let connection = Connection::open_in_memory()?;
+        pagefill_functions::register_functions(&connection)?;
         // A trigger can read the tables that `ANALYZE` creates.
         connection.execute_batch("PRAGMA foreign_keys = OFF; ANALYZE")?;
         for sql in &self.definitions {

@@ -666,3 +666,29 @@ async fn views_of_a_tenant_have_no_rowid() {
     client.execute("acme", sql).await.unwrap();
     assert_eq!(count_rows(&client, "acme", "items").await, 2);
 }
+
+#[tokio::test]
+async fn schema_with_the_functions_of_servers_is_imported_and_enforced() {
+    let fixture = Fixture::new().await;
+    let connection = Connection::open(fixture.get_path("app.db")).unwrap();
+    pagefill_functions::register_functions(&connection).unwrap();
+    let schema = "CREATE TABLE t (id DEFAULT (uuid()), a CHECK (a REGEXP '^x'), b AS (reverse(a)));
+        CREATE INDEX by_hash ON t (md5(a)); INSERT INTO t (a) VALUES ('xy')";
+    connection.execute_batch(schema).unwrap();
+    drop(connection);
+    expect_success(fixture.build_store_command("import", &["app", "app.db"])).await;
+    let cluster = fixture.start_cluster(1, &[]).await;
+    let client =
+        pagefill_testkit::HranaClient::new(&cluster.servers[0].url(), crate::fixture::TIMEOUT);
+    let sql = "SELECT id FROM t INDEXED BY by_hash WHERE md5(a) = md5('xy') AND b = 'yx'";
+    assert_eq!(client.execute("app", sql).await.unwrap().rows.len(), 1);
+    let result = client
+        .execute("app", "INSERT INTO t (a) VALUES ('y')")
+        .await;
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("CHECK constraint failed")
+    );
+}
