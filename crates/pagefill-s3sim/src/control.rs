@@ -1,6 +1,6 @@
 //! `/_stats`, `/_faults`, `/_egress`, `/_trace` and the calls between processes.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use hyper::{Request, body::Incoming};
 use serde::Deserialize;
@@ -24,6 +24,12 @@ struct EgressSettings {
 #[serde(deny_unknown_fields)]
 struct TraceSettings {
     duration_ms: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TraceFilter {
+    key_segments: HashSet<String>,
 }
 
 pub async fn handle_control_request(
@@ -83,7 +89,16 @@ pub async fn handle_control_request(
             let now_us = service.trace.start_recording(duration);
             Ok(Reply::from_json(&serde_json::json!({"now_us": now_us})))
         }
-        ("GET", "/_trace") => Ok(Reply::from_json(&service.trace.list_entries())),
+        ("GET", "/_trace") => {
+            let mut entries = service.trace.list_entries();
+            if !body.is_empty() {
+                let TraceFilter { key_segments } =
+                    serde_json::from_slice(&body).map_err(S3Error::invalid_argument)?;
+                entries
+                    .retain(|entry| (entry.key.split('/')).any(|part| key_segments.contains(part)));
+            }
+            Ok(Reply::from_json(&entries))
+        }
         ("POST", CALL_PATH) => {
             execute_call(
                 service,

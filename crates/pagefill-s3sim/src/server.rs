@@ -3,8 +3,11 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use hyper::{server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::{
@@ -13,7 +16,12 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-use crate::{Config, Fault, Stats, StoreArgs, service::Service, storage::Storage};
+use crate::{
+    Config, Fault, Stats, StoreArgs,
+    service::Service,
+    shards::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES},
+    storage::Storage,
+};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -180,9 +188,23 @@ async fn serve_connection(socket: TcpStream, source: SocketAddr, service: Arc<Se
         tokio::time::sleep(handshake_delay).await;
     }
     let idle_timeout = to_duration(service.config.idle_timeout_ms);
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    if service.config.shard.is_none() {
+        builder = builder.http1_only();
+    }
+    // Each hedge that loses resets its stream, which must not end the connection of a whole gateway.
+    builder
+        .http2()
+        .max_concurrent_streams(None)
+        .max_pending_accept_reset_streams(usize::MAX)
+        .max_local_error_reset_streams(None)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES);
     let handler = service_fn(move |request| service.clone().handle_request(source.ip(), request));
     // The timeout for a request's headers starts when the previous response ends.
-    _ = http1::Builder::new()
+    _ = builder
+        .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(idle_timeout)
         .serve_connection(TokioIo::new(socket), handler)

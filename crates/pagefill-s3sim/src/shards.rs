@@ -17,7 +17,7 @@ use hyper::{
 };
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
+    rt::TokioExecutor,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,12 +29,11 @@ use crate::{
     storage::{ETag, ListEntry, ListQuery, Metadata, Object, Storage, Summary},
 };
 
-/// Closes unused connections to shards. The start-up probes of 600 servers open 24,000 to the
-/// shard of their prefix, which exceeds a common descriptor limit if all stay open.
-const IDLE_CONNECTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(8);
-/// Idle connections from a gateway to one shard. One cold join opens over 100, so that those of 100
-/// gateways would exceed the same limit within the timeout.
-const MAX_GATEWAY_IDLE_COUNT: usize = 96;
+/// The HTTP/2 flow control between processes. The window of a connection is so large that slow
+/// streams cannot block the others.
+pub const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+pub const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+pub const MAX_FRAME_BYTES: u32 = 64 << 10;
 
 pub const CALL_PATH: &str = "/_shard";
 
@@ -92,10 +91,13 @@ impl Shards {
                 .collect::<anyhow::Result<_>>()?,
             local_index: config.shard,
             storage,
+            // With a connection for each request, 100 gateways exhaust a shard's descriptors.
             http_client: Client::builder(TokioExecutor::new())
-                .pool_timer(TokioTimer::new())
-                .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-                .pool_max_idle_per_host(config.shard.map_or(MAX_GATEWAY_IDLE_COUNT, |_| usize::MAX))
+                .http2_only(true)
+                .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .http2_max_frame_size(MAX_FRAME_BYTES)
+                .http2_max_local_error_reset_streams(None)
                 .build(connector),
         })
     }

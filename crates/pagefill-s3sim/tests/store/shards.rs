@@ -166,3 +166,35 @@ async fn copies_store_a_template_once_on_each_shard() {
         .unwrap();
     assert!((0.075..0.076).contains(&link.busy_seconds), "{link:?}");
 }
+
+#[tokio::test]
+async fn gateway_keeps_one_connection_to_a_shard_through_abandoned_requests() {
+    let store = start_sharded_store().await;
+    let client = &connect_client(&store.gateway, "node");
+    put_bytes(client, "key", "x").await;
+    let shard = store
+        .shards
+        .iter()
+        .find(|shard| shard.get_stats().object_count == 1)
+        .unwrap();
+    shard.set_faults(vec![Fault::new(FaultKind::Stall)]);
+    tokio::select! {
+        _ = futures::future::join_all((0..200).map(|_| get_bytes(client, "key"))) => panic!("stalled reads ended"),
+        () = wait_until(|| shard.get_stats().get_count == 200) => {}
+    }
+    shard.clear_faults();
+    assert_eq!(get_bytes(client, "key").await.unwrap(), "x");
+    assert_eq!(shard.get_stats().connection_count, 1);
+}
+
+#[tokio::test]
+async fn trace_filter_selects_keys_by_segment() {
+    let (store, client) = start_store(Config::zero_latency()).await;
+    send_request(&store, "PUT /_trace", "", r#"{"duration_ms": 60000}"#).await;
+    for key in ["00/ab/log", "00/a/log"] {
+        put_bytes(&client, key, "x").await;
+    }
+    let response = send_request(&store, "GET /_trace", "", r#"{"key_segments": ["a"]}"#).await;
+    assert_contains(&response, "00/a/log");
+    assert!(!response.contains("00/ab/log"), "{response}");
+}
