@@ -8,7 +8,6 @@ Control: only the last loss. `--help` lists the sizes; the defaults need a quiet
 import argparse
 import json
 import subprocess
-import time
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +16,7 @@ from harness import BINARY, BugFound, Case, Cluster, run_case
 CASES = [Case(excluded="a soak test that needs a whole machine")]
 
 
-RACK_COUNT, LOSS_INTERVAL_SECONDS, DOWN_SECONDS = 6, 28, 12
+RACK_COUNT, FIRST_LOSS_SECONDS, LOSS_INTERVAL_SECONDS, DOWN_SECONDS = 6, 15, 28, 12
 FAULTS = ["crash", "silent", "crash", "silent", "silent", "crash"]
 STORE_HOSTS = ["127.0.0.2", "127.0.0.3"]
 CLIENT_HOST = "127.0.0.4"
@@ -27,7 +26,6 @@ parser = argparse.ArgumentParser()
 parser.add_argument("--servers-per-rack", type=int, default=10)
 parser.add_argument("--tenants", type=int, default=600)
 parser.add_argument("--bucket-reads-per-s", type=int, default=0)
-parser.add_argument("--setup-seconds", type=int, default=240)
 parser.add_argument("--recovery-seconds", type=int, default=190)
 options = parser.parse_known_args()[0]
 
@@ -35,7 +33,7 @@ options = parser.parse_known_args()[0]
 def format_losses(faults: list[str]) -> str:
     losses = []
     for index, fault in enumerate(faults):
-        start = options.setup_seconds + index * LOSS_INTERVAL_SECONDS
+        start = FIRST_LOSS_SECONDS + index * LOSS_INTERVAL_SECONDS
         duration = options.recovery_seconds if index == len(faults) - 1 else DOWN_SECONDS
         losses.append(f"{fault}:{start}-{start + duration}")
     return ",".join(losses)
@@ -44,7 +42,9 @@ def format_losses(faults: list[str]) -> str:
 def check_report(report: dict[str, Any], loss_count: int) -> str:
     counts, summary, last_loss = report["counts"], report["summary"], f"loss {loss_count:02}"
     if counts.get("losses that a client could not measure"):
-        raise RuntimeError("a loss was not measured; if the setup ended late, raise --setup-seconds")
+        raise RuntimeError("a loss was not measured; see the client's log")
+    if counts.get("clients that exceeded --read-back-timeout"):
+        raise BugFound("expected the read-back to end within 30 s; it did not")
     if wrong_rows := [name for name, row in summary.items() if row["wrong_count"]]:
         raise BugFound(f"expected no wrong answer; got some in {wrong_rows}")
     final_rows = [name for name in summary if name.startswith("read-back") or name.endswith("seconds 60 and later")]
@@ -72,8 +72,8 @@ def lose_racks(cluster: Cluster, is_control: bool) -> str:
         "--client-hosts", CLIENT_HOST, "--servers-per-host", options.servers_per_rack, "--racks", RACK_COUNT,
         "--tenants", options.tenants, "--applications", "tracker:20MB,chat:20MB", "--aging-writes", 100,
         "--history", 10, "--rate", options.tenants, "--total-mb-per-s", 500, "--serve-arg=--worker-threads=2",
-        f"--store-arg=--bucket-reads-per-s={options.bucket_reads_per_s}", "--read-back-duration", "30s",
-        "--start-at", int(time.time()) + 2, "--losses", format_losses(faults),
+        f"--store-arg=--bucket-reads-per-s={options.bucket_reads_per_s}", "--read-back-timeout", "30s",
+        "--coordinator-host", CLIENT_HOST, "--losses", format_losses(faults),
         "--template-directory", cluster.directory / "templates",
     ]  # fmt: skip
     processes = {}

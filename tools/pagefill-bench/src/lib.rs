@@ -12,6 +12,7 @@ pub mod counters;
 pub mod dataset;
 pub mod environment;
 pub mod operations;
+pub mod progress;
 pub mod rack_loss;
 pub mod report;
 pub mod scan;

@@ -1,38 +1,49 @@
-//! The client role: sets up its share of the tenants, and measures each loss of the timetable.
+//! The roles that measure each loss: a client with its share of the tenants, and the observer.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::join_all;
-use pagefill_testkit::{StoreLocation, build_http_client, wait_until};
-use tokio::time::{Instant, sleep_until};
+use pagefill_testkit::StoreLocation;
+use tokio::time::{sleep, sleep_until, timeout};
 
-use super::clock::Clock;
-use super::hosts::{measure_machine_load, wait_for_store};
+use super::coordinator::Stage;
+use super::hosts::{Host, LOG_INTERVAL, measure_machine_load, wait_for_store};
 use super::standbys::measure_standby_reload;
 use super::timetable::{LEAD_TIME, ScheduledLoss};
 use super::{Arguments, BUCKET};
 use crate::catalog::Catalog;
-use crate::environment::Options;
-use crate::rack_loss::{
-    ClientRole, LoadClient, Loss, START_TIMEOUT, create_tokens, list_aging_arguments,
-};
-use crate::report::Report;
+use crate::rack_loss::{ClientRole, LoadClient, Loss, create_tokens, list_aging_arguments};
+use crate::report::{Report, StoreUsage};
 use crate::traffic::sleep_until_precisely;
 
-/// Prepares this client's share of the templates, waits for the others, and opens its tenants.
-async fn start_client(
-    options: &Options,
-    arguments: &Arguments,
-    role: ClientRole,
-) -> Result<LoadClient> {
-    // Servers probe the store when they start, and exit if the cloning of tenants delays that.
-    let http = build_http_client(Duration::from_secs(1));
-    for plan in &role.plans {
-        let url = format!("{}/health", plan.format_url());
-        let check = || async { Ok(http.get(&url).send().await.map(|_| Some(()))?) };
-        wait_until(&format!("{url} answers"), START_TIMEOUT, check).await?;
+/// The role of index 0 reads the fleet's statistics. It has no tenants, whose answers that would delay.
+fn describe_role(arguments: &Arguments, client_index: Option<usize>) -> ClientRole {
+    let client_count = arguments.client_hosts.len();
+    let list_ranks = |index| {
+        (index..arguments.load.tenants)
+            .step_by(client_count)
+            .collect()
+    };
+    ClientRole {
+        index: client_index.map_or(0, |index| index + 1),
+        client_count,
+        ranks: client_index.map_or(Vec::new(), list_ranks),
+        plans: arguments.list_servers(),
+        shard_urls: (0..arguments.store_hosts.len())
+            .map(|index| arguments.format_shard_url(index))
+            .collect(),
+        total_mb_per_s: None,
+        seed: 0,
     }
+}
+
+/// Prepares this client's share of the templates, waits for the others, and opens its tenants.
+async fn start_client(host: &Host<'_>, role: ClientRole) -> Result<LoadClient> {
+    let Host {
+        options, arguments, ..
+    } = host;
     let location = StoreLocation {
         binary: options.find_binary()?,
         endpoint: arguments.format_shard_url(role.index),
@@ -41,18 +52,15 @@ async fn start_client(
     wait_for_store(&location.endpoint).await?;
     let catalog = Catalog::new(&location, &options.catalog);
     let specs = arguments.load.list_specs()?;
-    let own_specs: Vec<_> = specs
-        .iter()
-        .copied()
-        .skip(role.index)
-        .step_by(role.client_count)
-        .collect();
+    let own_specs = (specs.iter().enumerate())
+        .filter(|(index, _)| index % role.client_count + 1 == role.index)
+        .map(|(_, spec)| *spec);
+    let own_specs: Vec<_> = own_specs.collect();
+    let tokens = create_tokens(options, &arguments.key_file, role.ranks.iter().copied()).await?;
     catalog
         .prepare_templates(&own_specs, &list_aging_arguments(), &options.work_directory)
         .await?;
     let templates = catalog.wait_for_templates(&specs).await?;
-    let ranks = (role.index..arguments.load.tenants).step_by(role.client_count);
-    let tokens = create_tokens(options, &arguments.key_file, ranks).await?;
     LoadClient::start_client(
         options,
         &arguments.load,
@@ -64,86 +72,137 @@ async fn start_client(
     .await
 }
 
-pub async fn run(
-    options: &Options,
-    arguments: &Arguments,
-    clock: &Clock,
-    index: usize,
-    total_mb_per_s: Option<u64>,
-) -> Result<Report> {
-    let role = ClientRole {
-        index,
-        client_count: arguments.client_hosts.len(),
-        plans: arguments.list_servers(),
-        shard_urls: (0..arguments.store_hosts.len())
-            .map(|index| arguments.format_shard_url(index))
-            .collect(),
-        total_mb_per_s,
-        seed: 0,
-    };
-    let client = start_client(options, arguments, role).await?;
-    let failing_racks: Vec<_> = arguments.losses.iter().map(|loss| loss.rack).collect();
+pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
+    let Host {
+        arguments,
+        coordinator,
+        ..
+    } = host;
+    let client = start_client(host, describe_role(arguments, Some(index))).await?;
+    let failing_racks = arguments.list_down_racks(Duration::ZERO..Duration::MAX);
     let mut report = client.load_histories(&failing_racks).await?;
-    let origin = clock.locate_offset(Duration::ZERO).await?;
-    tracing::info!(
-        "the setup ended at second {:.0}",
-        origin.elapsed().as_secs_f64()
-    );
+    client.wait_for_standbys(&arguments.losses[0].racks).await?;
+    coordinator.set_stage(Stage::Ready);
 
-    let start = Instant::now().max(origin + arguments.losses[0].start - LEAD_TIME);
-    let intervals = arguments
-        .losses
-        .iter()
-        .map(|loss| origin + loss.start..origin + loss.end);
-    let (traffic_report, loss_reports) = tokio::join!(
-        client.send_traffic(
-            start..origin + arguments.get_traffic_end(),
-            arguments.rate,
-            intervals.collect()
-        ),
-        join_all(
-            arguments
-                .losses
-                .iter()
-                .map(|loss| measure_loss(&client, arguments, clock, loss))
-        ),
+    let (origin, end) = (
+        coordinator.locate_offset(Duration::ZERO).await?,
+        arguments.get_traffic_end(),
+    );
+    let intervals = (arguments.losses.iter()).map(|loss| origin + loss.start..origin + loss.end);
+    let (traffic_report, loss_report) = tokio::join!(
+        client.send_traffic(origin..origin + end, arguments.rate, intervals.collect()),
+        measure_losses(host, &client),
     );
     report.merge(traffic_report);
-    for (loss, result) in arguments.losses.iter().zip(loss_reports) {
+    report.merge(loss_report);
+    let read_back = client.verify_writes(arguments.list_down_racks(end..end));
+    match timeout(arguments.read_back_timeout, read_back).await {
+        Ok(read_back_report) => report.merge(read_back_report),
+        Err(_) => report.add_count("clients that exceeded --read-back-timeout", 1),
+    }
+    tracing::info!("finished the read-back of the writes");
+    coordinator.set_stage(Stage::Finished);
+    Ok(report)
+}
+
+/// Sets the store's egress, and reads the statistics of the store and the servers.
+pub async fn run_observer(host: &Host<'_>, total_mb_per_s: Option<u64>) -> Result<Report> {
+    let role = ClientRole {
+        total_mb_per_s,
+        ..describe_role(host.arguments, None)
+    };
+    let observer = start_client(host, role).await?;
+    let measure = async {
+        let report = measure_losses(host, &observer).await;
+        if let Err(error) = observer.lift_egress_limit().await {
+            tracing::warn!("cannot lift the limit on the egress: {error:#}");
+        }
+        host.coordinator.wait_for_end().await?;
+        Ok(report)
+    };
+    tokio::select! {
+        report = measure => report,
+        never = log_store_load(&observer) => match never {},
+    }
+}
+
+async fn log_store_load(observer: &LoadClient) -> Infallible {
+    let mut previous = None;
+    loop {
+        let current = observer.store.get_stats().await.ok();
+        if let Some((previous, current)) = previous.as_ref().zip(current.as_ref()) {
+            let usage = StoreUsage::between(previous, current);
+            let [mb_per_s, requests_per_s, puts_per_s, throttled_per_s] = [
+                usage.megabytes,
+                usage.request_count,
+                usage.put_count,
+                usage.throttled_count,
+            ]
+            .map(|value| (value / LOG_INTERVAL.as_secs_f64()) as u64);
+            let queues = current
+                .total_links
+                .iter()
+                .map(|link| link.queue_seconds * 1e3);
+            let queue_ms = Vec::from_iter(queues.map(|ms| ms as u64));
+            tracing::info!(
+                mb_per_s,
+                requests_per_s,
+                puts_per_s,
+                throttled_per_s,
+                ?queue_ms,
+                "store"
+            );
+        }
+        previous = current;
+        sleep(LOG_INTERVAL).await;
+    }
+}
+
+async fn measure_losses(host: &Host<'_>, client: &LoadClient) -> Report {
+    let measure = async |loss: &ScheduledLoss| {
+        let result = measure_loss(host, client, loss).await;
+        result.with_context(|| format!("cannot measure loss {}", loss.number))
+    };
+    let mut report = Report::default();
+    for result in join_all(host.arguments.losses.iter().map(measure)).await {
         match result {
             Ok(loss_report) => report.merge(loss_report),
             Err(error) => {
-                tracing::error!("cannot measure loss {}: {error:#}", loss.number);
+                tracing::error!("{error:#}");
                 report.add_count("losses that a client could not measure", 1);
             }
         }
     }
-    client.lift_egress_limit().await?;
-    report.merge(client.verify_writes().await);
-    tracing::info!("finished the read-back of the writes");
-    Ok(report)
+    report
 }
 
 async fn measure_loss(
+    host: &Host<'_>,
     client: &LoadClient,
-    arguments: &Arguments,
-    clock: &Clock,
     scheduled: &ScheduledLoss,
 ) -> Result<Report> {
-    let start_time = clock.locate_offset(scheduled.start - LEAD_TIME).await?;
-    ensure!(
-        Instant::now() < start_time,
-        "the setup ended less than {LEAD_TIME:?} before its START, {:?}",
-        scheduled.start
-    );
-    sleep_until(start_time).await;
-    let fault_time = clock.locate_offset(scheduled.start).await?;
+    let Host {
+        arguments,
+        coordinator,
+        ..
+    } = host;
+    sleep_until(
+        coordinator
+            .locate_offset(scheduled.start - LEAD_TIME)
+            .await?,
+    )
+    .await;
+    let fault_time = coordinator.locate_offset(scheduled.start).await?;
+    let fill_end = (scheduled.start + arguments.fill_duration)
+        .clamp(scheduled.end, arguments.get_traffic_end());
     let loss = Loss {
         fault: scheduled.fault,
         number: scheduled.number,
-        rack: scheduled.rack,
+        racks: scheduled.racks.clone(),
         interval: fault_time..fault_time + (scheduled.end - scheduled.start),
+        fill_end: fault_time + (fill_end - scheduled.start),
         down_racks: arguments.list_down_racks(scheduled.start - LEAD_TIME..scheduled.end),
+        later_down_racks: arguments.list_down_racks(scheduled.end..fill_end),
     };
     let wait_for_fault = async {
         sleep_until_precisely(fault_time + arguments.first_request_delay).await;
@@ -163,6 +222,8 @@ async fn measure_loss(
         measure_machine_load(fault_time),
     )?;
     report.merge(reload_report);
-    report.add_value("client host CPU % in the first 500 ms", load);
+    if !client.tenants.is_empty() {
+        report.add_value("client host CPU % in the first 500 ms", load);
+    }
     Ok(report)
 }

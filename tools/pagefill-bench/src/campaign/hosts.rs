@@ -1,5 +1,6 @@
 //! The roles that run processes: a shard of the store, and a host's servers with their gateway.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use futures::future::try_join_all;
 use pagefill_testkit::{Process, StoreClient, StoreLocation, wait_until};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::clock::Clock;
+use super::coordinator::Coordinator;
 use super::timetable::ScheduledLoss;
 use super::{Arguments, BUCKET};
 use crate::cores::Cores;
@@ -19,16 +20,17 @@ use crate::report::Report;
 use crate::traffic::sleep_until_precisely;
 
 /// Hosts start their servers one after another, with this much time for each server.
-const START_INTERVAL: Duration = Duration::from_millis(40);
+const START_INTERVAL: Duration = Duration::from_millis(20);
 /// The clock is read again this long before each fault.
 pub const SYNCHRONIZATION_LEAD: Duration = Duration::from_secs(4);
 /// The interval after a fault over which a host's CPU use is measured.
 const BURST_DURATION: Duration = Duration::from_millis(500);
+pub const LOG_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct Host<'a> {
     pub options: &'a Options,
     pub arguments: &'a Arguments,
-    pub clock: &'a Clock,
+    pub coordinator: &'a Coordinator,
     pub log_directory: &'a Path,
 }
 
@@ -39,14 +41,14 @@ pub async fn wait_for_store(endpoint: &str) -> Result<()> {
     wait_until(&format!("{endpoint} answers"), START_TIMEOUT, check).await
 }
 
-/// Returns the busy and total CPU ticks of this machine.
-fn read_machine_ticks() -> Result<(f64, f64)> {
+/// Returns the busy, stolen and total CPU ticks of this machine.
+fn read_machine_ticks() -> Result<[f64; 3]> {
     let text = std::fs::read_to_string("/proc/stat")?;
     let fields = text.split_whitespace().skip(1).take(8).map(str::parse);
     let ticks: Vec<f64> = fields.collect::<Result<_, _>>()?;
     let total: f64 = ticks.iter().sum();
-    let (idle, io_wait) = (ticks[3], ticks[4]);
-    Ok((total - idle - io_wait, total))
+    let (idle, io_wait, steal) = (ticks[3], ticks[4], ticks[7]);
+    Ok([total - idle - io_wait, steal, total])
 }
 
 /// Returns the percentage of this machine's CPU that is busy in the burst after `fault_time`.
@@ -55,10 +57,24 @@ pub async fn measure_machine_load(fault_time: Instant) -> Result<f64> {
     let before = read_machine_ticks()?;
     sleep_until(fault_time + BURST_DURATION).await;
     let after = read_machine_ticks()?;
-    Ok(100.0 * (after.0 - before.0) / (after.1 - before.1))
+    Ok(100.0 * (after[0] - before[0]) / (after[2] - before[2]))
 }
 
 impl Host<'_> {
+    pub async fn log_machine_load(&self) -> Result<Infallible> {
+        loop {
+            let before = read_machine_ticks()?;
+            sleep(LOG_INTERVAL).await;
+            let after = read_machine_ticks()?;
+            let [busy_percent, steal_percent] = [0, 1].map(|index| {
+                (100.0 * (after[index] - before[index]) / (after[2] - before[2])) as u32
+            });
+            let disk = rustix::fs::statvfs(&self.options.work_directory)?;
+            let free_disk_mb = disk.f_bavail * disk.f_frsize / 1_000_000;
+            tracing::info!(busy_percent, steal_percent, free_disk_mb, "machine");
+        }
+    }
+
     /// Starts the stand-in of the `pagefill` beside this program, whichever build is under test.
     fn start_store(
         &self,
@@ -89,17 +105,16 @@ impl Host<'_> {
     /// Sleeps until shortly before the fault of `loss`, and returns its local instant.
     async fn wait_for_loss(&self, loss: &ScheduledLoss) -> Result<Instant> {
         sleep_until(
-            self.clock
+            self.coordinator
                 .locate_offset(loss.start - SYNCHRONIZATION_LEAD)
                 .await?,
         )
         .await;
-        self.clock.locate_offset(loss.start).await
+        self.coordinator.locate_offset(loss.start).await
     }
 
     pub async fn run_shard(&self, index: usize) -> Result<Report> {
         let arguments = self.arguments;
-        let end_time = self.clock.locate_offset(arguments.get_end()).await?;
         let directory = (self.options.store_directory.clone())
             .unwrap_or(self.options.work_directory.join("store"));
         let _shard =
@@ -118,13 +133,12 @@ impl Host<'_> {
             let load = measure_machine_load(self.wait_for_loss(loss).await?).await?;
             report.add_value("store host CPU % in the first 500 ms", load);
         }
-        sleep_until(end_time).await;
+        self.coordinator.wait_for_end().await?;
         Ok(report)
     }
 
     pub async fn run_servers(&self) -> Result<Report> {
         let arguments = self.arguments;
-        let end_time = self.clock.locate_offset(arguments.get_end()).await?;
         let mut servers = arguments.list_servers();
         let earlier_count = servers
             .iter()
@@ -165,11 +179,12 @@ impl Host<'_> {
             processes: Default::default(),
         };
         group.start_servers().await?;
+        tracing::info!("started the servers");
 
         let reports = try_join_all(arguments.losses.iter().map(async |loss| {
             let fault_time = self.wait_for_loss(loss).await?;
             let mut report = Report::default();
-            if loss.rack == rack {
+            if loss.racks.contains(&rack) {
                 sleep_until_precisely(fault_time).await;
                 group.inject_fault(loss.fault)?;
                 let delay_ms = fault_time.elapsed().as_secs_f64() * 1e3;
@@ -179,13 +194,17 @@ impl Host<'_> {
                 );
                 sleep_until(fault_time + (loss.end - loss.start)).await;
                 group.wipe_servers().await?;
-                group.start_servers().await?;
+                if loss.end < arguments.get_traffic_end() {
+                    group.start_servers().await?;
+                    let seconds = (fault_time.elapsed() - (loss.end - loss.start)).as_secs_f64();
+                    report.add_value("seconds until a returning host's servers answer", seconds);
+                }
             } else if !arguments
                 .list_down_racks(loss.start..loss.start)
                 .contains(&rack)
             {
                 report =
-                    measure_cpu_around_fault(std::slice::from_ref(&group), loss.rack, fault_time)
+                    measure_cpu_around_fault(std::slice::from_ref(&group), &loss.racks, fault_time)
                         .await;
             }
             anyhow::Ok(report)
@@ -194,7 +213,7 @@ impl Host<'_> {
         for loss_report in reports.await? {
             report.merge(loss_report);
         }
-        sleep_until(end_time).await;
+        self.coordinator.wait_for_end().await?;
         group.report_processes(&mut report)?;
         Ok(report)
     }

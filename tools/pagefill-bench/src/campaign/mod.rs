@@ -1,10 +1,10 @@
 //! The [main benchmark](crate::rack_loss) on several hosts, as one unattended command.
 //!
 //! Every host runs the same command line and follows the same timetable. Each starts, kills and
-//! freezes only its own processes. Hosts exchange no commands, only readings of one clock.
+//! freezes only its own processes. Hosts exchange no commands, only their progress and readings of one clock.
 
 mod client;
-mod clock;
+mod coordinator;
 mod hosts;
 mod standbys;
 mod timetable;
@@ -18,20 +18,25 @@ use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, try_join_all};
 
-use self::clock::Clock;
+use self::coordinator::{Coordinator, Stage, start_coordinator};
 use self::timetable::ScheduledLoss;
 use crate::environment::Options;
 use crate::rack_loss::{LoadOptions, ServerPlan, configure_options};
 use crate::report::Report;
 
 const BUCKET: &str = "pagefill";
+/// The other hosts learn of the end in this time.
+const COORDINATOR_EXIT_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
-    /// This host's name in the three lists; it takes every role that lists it
+    /// This host's name in the lists; it takes every role that lists it
     #[arg(long)]
     host: String,
-    /// Each runs one shard of the store; the first one's clock is the reference
+    /// Keeps the clock, and reads the fleet's statistics [default: the first store host]
+    #[arg(long)]
+    coordinator_host: Option<String>,
+    /// Each runs one shard of the store
     #[arg(long, required = true, value_delimiter = ',')]
     store_hosts: Vec<String>,
     /// Each runs --servers-per-host servers and a store gateway
@@ -45,6 +50,9 @@ pub struct Arguments {
     /// Server host number N is in rack N modulo this
     #[arg(long, default_value_t = 6)]
     racks: usize,
+    /// Rack number N is in zone N modulo this; with 1, the servers have no --zone
+    #[arg(long, default_value_t = 1)]
+    zones: usize,
     /// The first of the 3 + 2 x --servers-per-host ports that each host uses
     #[arg(long, default_value_t = 7000)]
     base_port: u16,
@@ -54,20 +62,24 @@ pub struct Arguments {
     /// Receives the processes' logs [default: the work directory]
     #[arg(long)]
     log_directory: Option<PathBuf>,
-    /// Second 0 of the timetable; a loss is measured only if the setup ends 12 s before it
-    #[arg(long, value_name = "UNIX_SECONDS")]
-    start_at: u64,
-    /// Losses as FAULT:START-END, in seconds, such as crash:60-80,silent:110-130
+    /// All hosts exit if the setup takes longer
+    #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
+    setup_timeout: Duration,
+    /// Losses as FAULT:START-END[:zone], in seconds after the setup, such as crash:20-32,silent:60-90:zone
     ///
-    /// The racks fail in turn, and each returns with empty disks at END. Losses may overlap.
+    /// The racks, or zones, fail in turn. Each returns with empty disks at END, unless the traffic
+    /// ends then. Losses may overlap.
     #[arg(long, value_delimiter = ',', required = true)]
     losses: Vec<ScheduledLoss>,
     /// Requests per second of all tenants; `rack-loss` finds the rate for a share of the CPU
     #[arg(long)]
     rate: f64,
-    /// Time after the last loss for reading every write back
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-    read_back_duration: Duration,
+    /// The lost tenants fill and draw new keys for this long after START, or until END if that is later
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    fill_duration: Duration,
+    /// The limit on reading every write back, after the last loss
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    read_back_timeout: Duration,
     /// Holds the first requests back to allow for clock error; they are still timed from the fault
     #[arg(long, default_value = "3ms", value_parser = humantime::parse_duration)]
     first_request_delay: Duration,
@@ -88,8 +100,12 @@ impl Arguments {
         self.base_port + 1
     }
 
-    fn get_clock_port(&self) -> u16 {
-        self.base_port + 2
+    fn get_coordinator_address(&self) -> (String, u16) {
+        let host = self
+            .coordinator_host
+            .as_ref()
+            .unwrap_or(&self.store_hosts[0]);
+        (host.clone(), self.base_port + 2)
     }
 
     /// Returns the IP address to listen on. Loopback hosts share a machine, so each uses its own.
@@ -105,6 +121,7 @@ impl Arguments {
                 node_id: format!("server-{host_index}-{index}"),
                 host: host.clone(),
                 rack: host_index % self.racks,
+                zone: (self.zones > 1).then_some(host_index % self.racks % self.zones),
                 port: self.base_port + 3 + 2 * index,
                 peer_port: self.base_port + 4 + 2 * index,
             };
@@ -117,22 +134,14 @@ impl Arguments {
 
     /// Lists the racks that are down, or still starting, at any time of `interval`.
     fn list_down_racks(&self, interval: Range<Duration>) -> Vec<usize> {
-        let losses = self
-            .losses
-            .iter()
-            .filter(|loss| loss.is_rack_down(&interval));
-        losses.map(|loss| loss.rack).collect()
+        let losses = self.losses.iter().filter(|loss| loss.is_down(&interval));
+        losses.flat_map(|loss| loss.racks.clone()).collect()
     }
 
     /// Returns the offset at which the traffic ends.
     fn get_traffic_end(&self) -> Duration {
         let last_end = self.losses.iter().map(|loss| loss.end).max();
         last_end.unwrap_or_default()
-    }
-
-    /// Returns the offset at which the store and the servers stop.
-    fn get_end(&self) -> Duration {
-        self.get_traffic_end() + self.read_back_duration
     }
 }
 
@@ -147,8 +156,13 @@ pub async fn run(
         "--racks {} must be from 2 to the number of --server-hosts",
         arguments.racks
     );
+    ensure!(
+        (1..=arguments.racks).contains(&arguments.zones),
+        "--zones {} must be from 1 to --racks",
+        arguments.zones
+    );
     let mut arguments = arguments.clone();
-    timetable::assign_racks(&mut arguments.losses, arguments.racks)?;
+    timetable::assign_racks(&mut arguments.losses, arguments.racks, arguments.zones)?;
     let total_mb_per_s = options.total_mb_per_s;
     let mut options = configure_options(options, &arguments.load);
     let log_directory = (arguments.log_directory.clone()).unwrap_or(options.work_directory);
@@ -157,39 +171,58 @@ pub async fn run(
     let (options, arguments) = (&options, &arguments);
 
     let find_index = |hosts: &[String]| hosts.iter().position(|host| *host == arguments.host);
-    let _time_server = match find_index(&arguments.store_hosts) {
-        Some(0) => Some(clock::serve_time(
-            (arguments.get_listen_address(), arguments.get_clock_port()).into(),
-        )?),
-        _ => None,
-    };
-    let clock = Clock {
-        reference: (arguments.store_hosts[0].clone(), arguments.get_clock_port()),
-        start_unix_seconds: arguments.start_at,
-    };
+    let (coordinator_host, port) = arguments.get_coordinator_address();
+    let is_coordinator = coordinator_host == arguments.host;
+    let hosts = [
+        &arguments.store_hosts,
+        &arguments.server_hosts,
+        &arguments.client_hosts,
+    ];
+    let hosts = hosts.into_iter().flatten().chain([&coordinator_host]);
+    ensure!(
+        hosts.clone().any(|host| *host == arguments.host),
+        "--host {} is in no list of hosts",
+        arguments.host
+    );
+    let address = (arguments.get_listen_address(), port).into();
+    let _server = is_coordinator
+        .then(|| start_coordinator(address, hosts.cloned(), arguments.setup_timeout))
+        .transpose()?;
+    let client_index = find_index(&arguments.client_hosts);
+    let stage = client_index.map_or(Stage::Finished, |_| Stage::Preparing);
+    let coordinator = &Coordinator::new((coordinator_host, port), &arguments.host, stage);
     let host = hosts::Host {
         options,
         arguments,
-        clock: &clock,
+        coordinator,
         log_directory: &log_directory,
     };
     let mut roles: Vec<LocalBoxFuture<Result<Report>>> = Vec::new();
+    if is_coordinator {
+        roles.push(client::run_observer(&host, total_mb_per_s).boxed_local());
+    }
     if let Some(index) = find_index(&arguments.store_hosts) {
         roles.push(host.run_shard(index).boxed_local());
     }
     if find_index(&arguments.server_hosts).is_some() {
         roles.push(host.run_servers().boxed_local());
     }
-    if let Some(index) = find_index(&arguments.client_hosts) {
-        roles.push(client::run(options, arguments, &clock, index, total_mb_per_s).boxed_local());
+    if let Some(index) = client_index {
+        roles.push(client::run_client(&host, index).boxed_local());
     }
-    ensure!(
-        !roles.is_empty(),
-        "--host {} is in no list of hosts",
-        arguments.host
-    );
+    let result = tokio::select! {
+        result = try_join_all(roles) => result,
+        Err(error) = coordinator.send_heartbeats() => Err(error),
+        Err(error) = host.log_machine_load() => Err(error),
+    };
+    if let Err(error) = &result {
+        coordinator.report_failure(error).await;
+    }
+    if is_coordinator {
+        tokio::time::sleep(COORDINATOR_EXIT_DELAY).await;
+    }
     let mut report = Report::default();
-    for role_report in try_join_all(roles).await? {
+    for role_report in result? {
         report.merge(role_report);
     }
     Ok(report)

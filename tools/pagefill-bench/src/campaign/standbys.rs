@@ -46,7 +46,7 @@ pub async fn measure_standby_reload(
             .list_statuses()
             .await?;
         let elapsed = fault_time.elapsed();
-        let is_lost = |id| offset < loss.end && client.is_in_racks(Some(id), &[loss.rack]);
+        let is_lost = |id| offset < loss.end && client.is_in_racks(Some(id), &loss.racks);
         absence_counts.fill(0);
         for (active, absences) in client.tenants.iter().zip(&mut last_absences) {
             let reached_stages = (statuses.get(&active.tenant.name))

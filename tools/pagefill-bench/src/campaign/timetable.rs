@@ -1,4 +1,4 @@
-//! When each rack fails and returns.
+//! When each rack or zone fails and returns.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -19,7 +19,8 @@ pub struct ScheduledLoss {
     pub fault: Fault,
     pub start: Duration,
     pub end: Duration,
-    pub rack: usize,
+    is_zone: bool,
+    pub racks: Vec<usize>,
     /// Position in the timetable, from 1.
     pub number: usize,
 }
@@ -28,9 +29,13 @@ impl FromStr for ScheduledLoss {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let format_error = || format!("expected FAULT:START-END, found {text:?}");
+        let format_error = || format!("expected FAULT:START-END[:zone], found {text:?}");
         let (fault_name, interval) = text.split_once(':').with_context(format_error)?;
-        let (start, end) = interval.split_once('-').with_context(format_error)?;
+        let zone_interval = interval.strip_suffix(":zone");
+        let (start, end) = zone_interval
+            .unwrap_or(interval)
+            .split_once('-')
+            .with_context(format_error)?;
         let parse_offset = |text: &str| {
             text.parse()
                 .map(Duration::from_secs)
@@ -46,35 +51,58 @@ impl FromStr for ScheduledLoss {
             fault,
             start,
             end,
-            rack: 0,
+            is_zone: zone_interval.is_some(),
+            racks: Vec::new(),
             number: 0,
         })
     }
 }
 
 impl ScheduledLoss {
-    /// Returns whether the rack is down, or still starting, at any time of `interval`.
-    pub fn is_rack_down(&self, interval: &Range<Duration>) -> bool {
+    /// Returns whether its racks are down, or still starting, at any time of `interval`.
+    pub fn is_down(&self, interval: &Range<Duration>) -> bool {
         self.start <= interval.end && interval.start < self.end + RESTART_TIME
     }
 }
 
-/// Gives the losses their racks in turn.
-pub fn assign_racks(losses: &mut [ScheduledLoss], rack_count: usize) -> Result<()> {
+/// Gives the losses their racks or zones in turn. Rack N is in zone N modulo `zone_count`.
+pub fn assign_racks(
+    losses: &mut [ScheduledLoss],
+    rack_count: usize,
+    zone_count: usize,
+) -> Result<()> {
+    ensure!(
+        losses.is_sorted_by_key(|loss| loss.start),
+        "--losses must be in the order of their START"
+    );
     for index in 0..losses.len() {
-        let start = losses[index].start;
-        if let Some(previous) = index.checked_sub(rack_count).map(|index| &losses[index]) {
+        let (earlier_losses, [loss, ..]) = losses.split_at_mut(index) else {
+            unreachable!("index is below the length");
+        };
+        ensure!(
+            !loss.is_zone || zone_count > 1,
+            "the loss of a zone needs --zones"
+        );
+        let turn = earlier_losses
+            .iter()
+            .filter(|other| other.is_zone == loss.is_zone)
+            .count();
+        loss.number = index + 1;
+        loss.racks = match loss.is_zone {
+            true => (turn % zone_count..rack_count)
+                .step_by(zone_count)
+                .collect(),
+            false => vec![turn % rack_count],
+        };
+        for previous in earlier_losses {
             ensure!(
-                previous.end + RESTART_TIME + LEAD_TIME <= start,
+                previous.end + RESTART_TIME + LEAD_TIME <= loss.start
+                    || !previous.racks.iter().any(|rack| loss.racks.contains(rack)),
                 "loss {} starts before its rack has recovered from loss {}",
-                index + 1,
+                loss.number,
                 previous.number
             );
         }
-        let is_sorted = index == 0 || losses[index - 1].start <= start;
-        ensure!(is_sorted, "--losses must be in the order of their START");
-        let loss = &mut losses[index];
-        (loss.rack, loss.number) = (index % rack_count, index + 1);
     }
     Ok(())
 }
@@ -86,18 +114,28 @@ mod tests {
     fn parse_timetable(text: &str, rack_count: usize) -> Result<Vec<ScheduledLoss>> {
         let mut losses: Vec<ScheduledLoss> =
             text.split(',').map(str::parse).collect::<Result<_>>()?;
-        assign_racks(&mut losses, rack_count)?;
+        assign_racks(&mut losses, rack_count, 2)?;
         Ok(losses)
     }
 
     #[test]
     fn racks_fail_in_turn() {
         let losses = parse_timetable("crash:20-60,silent:30-60,crash:90-99", 2).unwrap();
-        let actual: Vec<_> = losses.iter().map(|loss| (loss.rack, loss.fault)).collect();
+        let actual: Vec<_> = losses
+            .iter()
+            .map(|loss| (loss.racks[0], loss.fault))
+            .collect();
         assert_eq!(
             actual,
             [(0, Fault::Crash), (1, Fault::Silent), (0, Fault::Crash)]
         );
+    }
+
+    #[test]
+    fn zone_loss_takes_all_racks_of_the_zone() {
+        let losses = parse_timetable("crash:20-30,silent:50-60:zone,crash:90-99", 5).unwrap();
+        let actual: Vec<_> = losses.into_iter().map(|loss| loss.racks).collect();
+        assert_eq!(actual, [vec![0], vec![0, 2, 4], vec![1]]);
     }
 
     #[test]
@@ -109,6 +147,7 @@ mod tests {
             "flood:20-30",
             "crash:20-30:warm-read",
             "crash:50-60,crash:20-30",
+            "crash:20-60,crash:70-80:zone",
             "crash:20-60,crash:30-60,crash:61-70",
         ] {
             assert!(parse_timetable(text, 2).is_err(), "{text}");

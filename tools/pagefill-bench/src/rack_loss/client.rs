@@ -23,6 +23,7 @@ use crate::application::Template;
 use crate::catalog::{Catalog, draw_tenant_size, select_nearest};
 use crate::environment::Options;
 use crate::operations::{Durability, Servers};
+use crate::progress::Progress;
 use crate::report::Report;
 use crate::tokens::Tokens;
 use crate::traffic::{Outcome, Sample};
@@ -33,13 +34,18 @@ const SHORT_HISTORY_DIVISOR: u64 = 10;
 const BUSY_TENANT_FACTOR: f64 = 4.0;
 const UNTIMED_REQUESTS_PER_SERVER: usize = 20;
 const UNTIMED_ATTEMPT_COUNT: usize = 5;
+const STATUS_CONCURRENCY: usize = 16;
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// This client's part in a cluster.
 pub struct ClientRole {
+    /// The role of index 0 also sets the egress and reads the cluster's statistics.
     pub index: usize,
+    /// The number of clients that have tenants.
     pub client_count: usize,
+    /// This client's tenants, by their rank in the traffic.
+    pub ranks: Vec<usize>,
     pub plans: Vec<ServerPlan>,
     pub shard_urls: Vec<String>,
     /// Replaces the egress that follows from the number of lost tenants.
@@ -52,10 +58,12 @@ pub struct LoadClient {
     pub role: ClientRole,
     pub tenants: Vec<Arc<ActiveTenant>>,
     pub(super) options: LoadOptions,
-    pub(super) store: StoreClient,
+    pub store: StoreClient,
     pub(super) store_control: StoreControl,
-    /// The latest listing of all tenants.
+    /// The latest status of each of this client's tenants.
     pub(super) statuses: Mutex<HashMap<String, TenantStatus>>,
+    /// Each server's rack, by node id.
+    racks: HashMap<String, usize>,
     /// For untimed requests, in the order of the role's plans.
     servers: Servers,
 }
@@ -123,9 +131,13 @@ impl LoadClient {
                 state: Mutex::default(),
             }))
         };
-        let ranks = (role.index..load.tenants).step_by(role.client_count);
         let client = Self {
-            tenants: ranks.map(describe_tenant).collect::<Result<_>>()?,
+            tenants: (role.ranks.iter().copied().map(describe_tenant)).collect::<Result<_>>()?,
+            racks: (role
+                .plans
+                .iter()
+                .map(|plan| (plan.node_id.clone(), plan.rack)))
+            .collect(),
             options: load.clone(),
             store: StoreClient::new(&role.shard_urls[role.index % role.shard_urls.len()]),
             store_control: StoreControl::new(role.shard_urls.clone()),
@@ -134,7 +146,9 @@ impl LoadClient {
                 .with_max_concurrency(role.get_concurrency()),
             role,
         };
-        client.open_tenants(catalog).await?;
+        if !client.tenants.is_empty() {
+            client.open_tenants(catalog).await?;
+        }
         Ok(client)
     }
 
@@ -145,10 +159,10 @@ impl LoadClient {
         catalog.create_tenants(sources).await?;
         tracing::info!("created {} tenants", self.tenants.len());
         self.wait_for_members().await?;
-        let open = |tenant| {
-            let tenant: &Tenant = tenant;
-            self.servers
-                .open_tenant(&tenant.name, true, tenant.durability)
+        let progress = Progress::new("opening tenants", self.tenants.len());
+        let open = async |tenant: &Tenant| {
+            let opening = (self.servers).open_tenant(&tenant.name, true, tenant.durability);
+            opening.await.inspect(|()| progress.count_step())
         };
         self.servers.run_for_each(tenants(), open).await?;
         if let Some(percent) = self.options.standby_cache_percent {
@@ -165,7 +179,9 @@ impl LoadClient {
     /// Waits until each of a sample of the servers lists every server as up.
     pub async fn wait_for_members(&self) -> Result<()> {
         let server_count = self.role.plans.len();
-        let indexes = (0..server_count).step_by(server_count.div_ceil(16));
+        let indexes =
+            (0..server_count).step_by((server_count * self.role.client_count).div_ceil(16));
+        let indexes = indexes.map(|index| (index + self.role.index) % server_count);
         let waits = self.servers.run_for_each(indexes, async |index| {
             let server = self.servers.filter_by_index(|other| other == index);
             wait_until("every server has joined", START_TIMEOUT, || async {
@@ -176,7 +192,7 @@ impl LoadClient {
                     .flatten()
                     .filter(|node| node["state"] == "up")
                     .count();
-                sleep(Duration::from_millis(200)).await;
+                sleep(Duration::from_millis(200.max(3 * server_count as u64))).await;
                 Ok((up_count == server_count).then_some(()))
             })
             .await
@@ -190,14 +206,24 @@ impl LoadClient {
     }
 
     pub fn is_in_racks(&self, node_id: Option<&String>, racks: &[usize]) -> bool {
-        let mut plans = self.role.plans.iter();
-        plans.any(|plan| racks.contains(&plan.rack) && Some(&plan.node_id) == node_id)
+        (node_id.and_then(|id| self.racks.get(id))).is_some_and(|rack| racks.contains(rack))
     }
 
     pub(super) async fn refresh_statuses(&self, down_racks: &[usize]) -> Result<()> {
-        let statuses = self.exclude_racks(down_racks).list_statuses().await?;
-        *self.statuses.lock() = statuses;
-        Ok(())
+        let servers = self.exclude_racks(down_racks);
+        if self.tenants.len() == self.options.tenants {
+            *self.statuses.lock() = servers.list_statuses().await?;
+            return Ok(());
+        }
+        // A listing for each client would make the fleet report every tenant that many times.
+        let refreshes = servers.with_max_concurrency(STATUS_CONCURRENCY);
+        let refreshes = refreshes.run_for_each(&self.tenants, async |active| {
+            let name = &active.tenant.name;
+            let status = refreshes.select_admin().get_tenant(name).await?;
+            self.statuses.lock().insert(name.clone(), status);
+            Ok(())
+        });
+        refreshes.await.map(drop)
     }
 
     pub async fn lift_egress_limit(&self) -> Result<()> {
@@ -226,13 +252,17 @@ impl LoadClient {
         }
         requests.sort_by_key(|request| request.1);
         let deadline = Instant::now() + self.options.history_timeout;
-        let samples = self.send_untimed(requests, move |active, index| async move {
-            if index > 0 && Instant::now() > deadline {
-                return None;
-            }
-            active.state.lock().history_length += 1;
-            Some(retry_request(|| active.send_request(active.get_history_entry(index))).await)
-        });
+        let samples = self.send_untimed(
+            "loading histories",
+            requests,
+            move |active, index| async move {
+                if index > 0 && Instant::now() > deadline {
+                    return None;
+                }
+                active.state.lock().history_length += 1;
+                Some(retry_request(|| active.send_request(active.get_history_entry(index))).await)
+            },
+        );
         let (mut report, samples) = (Report::default(), samples.await);
         let omitted_count = samples.iter().filter(|sample| sample.is_none()).count();
         tracing::info!(
@@ -261,9 +291,11 @@ impl LoadClient {
     /// requests would collect at the slowest owner and time out there.
     async fn send_untimed<A, T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
+        description: &'static str,
         requests: Vec<(Arc<ActiveTenant>, A)>,
         send: impl Fn(Arc<ActiveTenant>, A) -> F,
     ) -> Vec<T> {
+        let progress = Progress::new(description, requests.len());
         let mut queues = HashMap::<_, Vec<_>>::new();
         for request in requests {
             queues
@@ -274,9 +306,9 @@ impl LoadClient {
         let permits = Semaphore::new(self.role.get_concurrency());
         let send_request = async |(active, argument)| {
             let _permit = permits.acquire().await;
-            tokio::spawn(send(active, argument))
-                .await
-                .expect("the task does not panic")
+            let result = tokio::spawn(send(active, argument)).await;
+            progress.count_step();
+            result.expect("the task does not panic")
         };
         let concurrency = UNTIMED_REQUESTS_PER_SERVER.div_ceil(self.role.client_count);
         let loops = (queues.into_values()).map(|queue| {
@@ -327,8 +359,8 @@ impl LoadClient {
     }
 
     /// Reads every written row and every audit log, so that a lost or repeated write is a wrong answer.
-    pub async fn verify_writes(&self) -> Report {
-        if let Err(error) = self.refresh_statuses(&[]).await {
+    pub async fn verify_writes(&self, down_racks: Vec<usize>) -> Report {
+        if let Err(error) = self.refresh_statuses(&down_racks).await {
             tracing::warn!("cannot list the tenants: {error:#}");
         }
         let mut report = Report::default();
@@ -336,20 +368,26 @@ impl LoadClient {
             let ordinals = active.tenant.list_written_ordinals().into_iter();
             ordinals.map(|ordinal| (active.clone(), ordinal))
         });
-        let reads = self.send_untimed(rows.collect(), |active, ordinal| async move {
-            retry_request(|| active.read_row(ordinal)).await
-        });
+        let reads = self.send_untimed(
+            "reading rows back",
+            rows.collect(),
+            |active, ordinal| async move { retry_request(|| active.read_row(ordinal)).await },
+        );
         report.add_samples("read-back of written rows", reads.await);
         let tenants = self.tenants.iter().map(|active| (active.clone(), ()));
-        let checks = self.send_untimed(tenants.collect(), |active, ()| async move {
-            let (tenant, connections) = (&active.tenant, &active.connections);
-            retry_request(|| async {
-                tenant
-                    .check_audit_log(&mut connections.take_connection())
-                    .await
-            })
-            .await
-        });
+        let checks = self.send_untimed(
+            "reading audit logs",
+            tenants.collect(),
+            |active, ()| async move {
+                let (tenant, connections) = (&active.tenant, &active.connections);
+                retry_request(|| async {
+                    tenant
+                        .check_audit_log(&mut connections.take_connection())
+                        .await
+                })
+                .await
+            },
+        );
         report.add_samples("read-back of audit logs", checks.await);
         let write_counts = self
             .tenants
@@ -365,7 +403,7 @@ impl ClientRole {
     /// requests of a large fleet would otherwise collect at the slowest shard.
     fn get_concurrency(&self) -> usize {
         let total = (UNTIMED_REQUESTS_PER_SERVER * self.plans.len())
-            .min(32 * self.shard_urls.len().max(12));
+            .min(128 * self.shard_urls.len().max(3));
         total.div_ceil(self.client_count)
     }
 }

@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 
 use super::Execute;
 
+/// An application of a large fleet lists only some of its servers.
+const MAX_SEED_COUNT: usize = 16;
+
 /// Each tenant has a client of its own, so none learns of a fault from another's requests.
 pub struct ConnectionPool {
     client: Client,
@@ -30,8 +33,8 @@ impl ConnectionPool {
         token: &str,
         timeout: Duration,
     ) -> Result<Self> {
-        let urls: Vec<_> = server_urls
-            .iter()
+        let urls: Vec<_> = fastrand::choose_multiple(server_urls, MAX_SEED_COUNT)
+            .into_iter()
             .map(|url| format!("{url}/t/{tenant}/"))
             .collect();
         Ok(Self {

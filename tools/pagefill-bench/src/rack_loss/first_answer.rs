@@ -154,7 +154,11 @@ pub fn summarize_first_answers(answers: &[FirstAnswer]) -> Vec<Row> {
     add_section(
         "every lost tenant",
         |answer| !is_held_out(answer),
-        vec![list_class_filters(), list_condition_filters()],
+        vec![
+            list_class_filters(),
+            list_condition_filters(),
+            list_detail_filters(answers),
+        ],
     );
     add_section(
         "entry server lost",
@@ -164,11 +168,7 @@ pub fn summarize_first_answers(answers: &[FirstAnswer]) -> Vec<Row> {
     add_section(
         "entry server survived",
         |answer| !is_held_out(answer) && !answer.is_entry_lost,
-        vec![
-            list_class_filters(),
-            list_condition_filters(),
-            list_detail_filters(answers),
-        ],
+        vec![list_class_filters(), list_condition_filters()],
     );
     add_section("held-out schema", is_held_out, vec![list_class_filters()]);
     add_section(

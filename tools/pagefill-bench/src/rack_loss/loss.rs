@@ -37,15 +37,21 @@ pub struct Loss {
     pub fault: Fault,
     /// Position in the series, from 1.
     pub number: usize,
-    pub rack: usize,
-    /// From the fault until the rack returns.
+    pub racks: Vec<usize>,
+    /// From the fault until the racks return.
     pub interval: Range<Instant>,
-    /// The racks that are down at any time of this measurement, `rack` among them.
+    /// Until then, the lost tenants fill and draw new keys. It is not before the end of `interval`.
+    pub fill_end: Instant,
+    /// The racks that are down at any time from the preparation to the end of `interval`.
     pub down_racks: Vec<usize>,
+    /// The racks that are down at any time from then until `fill_end`.
+    pub later_down_racks: Vec<usize>,
 }
 
 #[derive(Deserialize)]
 struct NodeStatus {
+    id: String,
+    owned_tenant_count: u64,
     recent_failovers: Vec<Failover>,
 }
 
@@ -91,13 +97,21 @@ impl LoadClient {
             "the preparation of loss {} ended after its fault",
             loss.number
         );
-        let (answers, store_report, priority_report, fill_report) = tokio::join!(
+        // The next loss discards the trace, and may come before the fills end.
+        let fetch_trace = async {
+            sleep_until(loss.interval.end).await;
+            let names = lost_tenants.iter().map(|lost| &*lost.active.tenant.name);
+            self.store_control.fetch_trace(trace, names.collect()).await
+        };
+        let (answers, traced_requests, store_report, priority_report, fill_report, failover_report) = tokio::join!(
             self.send_first_requests(loss, &lost_tenants, inject_fault),
+            fetch_trace,
             self.sample_store(loss),
             self.sample_priorities(loss),
             self.observe_fills(loss, &lost_tenants),
+            self.count_false_failovers(loss, start_unix_ms),
         );
-        let traced_requests = self.store_control.fetch_trace(trace).await?;
+        let traced_requests = traced_requests?;
         for (lost, mut answer) in lost_tenants.iter().zip(answers?) {
             let start = loss.interval.start;
             let interval = start..start + Duration::from_secs_f64(answer.sample.latency_ms / 1e3);
@@ -112,7 +126,6 @@ impl LoadClient {
             }
             report.first_answers.push(answer);
         }
-        let failover_report = self.count_false_failovers(loss, start_unix_ms).await;
         for result in [store_report, priority_report, fill_report, failover_report] {
             match result {
                 Ok(part) => report.merge(part),
@@ -135,10 +148,10 @@ impl LoadClient {
                 report.add_count("tenants without an owner before a fault", 1);
                 continue;
             };
-            if !self.is_in_racks(status.owner.as_ref(), &[loss.rack]) {
+            if !self.is_in_racks(status.owner.as_ref(), &loss.racks) {
                 continue;
             }
-            active.state.lock().loss_interval = Some(loss.interval.clone());
+            active.state.lock().loss_interval = Some(loss.interval.start..loss.fill_end);
             report.add_value(
                 "history of a lost tenant, requests",
                 active.state.lock().history_length as f64,
@@ -164,11 +177,19 @@ impl LoadClient {
         lost_tenants
     }
 
+    async fn list_nodes(&self, loss: &Loss) -> Result<Vec<NodeStatus>> {
+        let survivors = self.exclude_racks(&loss.down_racks);
+        Ok(serde_json::from_value(
+            survivors.select_admin().list_nodes().await?,
+        )?)
+    }
+
     /// Sets and returns the store's egress in MB/s.
     async fn limit_egress(&self, loss: &Loss) -> Result<f64> {
-        let lost_count = (self.statuses.lock().values())
-            .filter(|status| self.is_in_racks(status.owner.as_ref(), &[loss.rack]))
-            .count();
+        let lost_count: u64 = (self.list_nodes(loss).await?.iter())
+            .filter(|node| self.is_in_racks(Some(&node.id), &loss.racks))
+            .map(|node| node.owned_tenant_count)
+            .sum();
         let rate = match self.role.total_mb_per_s {
             Some(rate) => rate as f64,
             None => EGRESS_MB_PER_S_PER_LOST_TENANT * lost_count.max(1) as f64,
@@ -183,7 +204,11 @@ impl LoadClient {
         lost_tenants: &[LostTenant],
         inject_fault: impl Future<Output = Result<()>>,
     ) -> Result<Vec<FirstAnswer>> {
-        let lost_plans = self.role.plans.iter().filter(|plan| plan.rack == loss.rack);
+        let lost_plans = self
+            .role
+            .plans
+            .iter()
+            .filter(|plan| loss.racks.contains(&plan.rack));
         let lost_urls: Vec<_> = lost_plans
             .map(|plan| format!("{}/", plan.format_url()))
             .collect();
@@ -311,17 +336,18 @@ impl LoadClient {
         Ok(report)
     }
 
-    /// Times the lost tenants' fills until the rack returns. It then pauses the unfinished ones,
+    /// Times the lost tenants' fills until `fill_end`. It then pauses the unfinished ones,
     /// which the disks cannot hold.
     async fn observe_fills(&self, loss: &Loss, lost_tenants: &[LostTenant]) -> Result<Report> {
-        let (mut report, survivors) = (Report::default(), self.exclude_racks(&loss.down_racks));
+        let down_racks = [&loss.down_racks[..], &loss.later_down_racks].concat();
+        let (mut report, survivors) = (Report::default(), self.exclude_racks(&down_racks));
         let mut incomplete: Vec<_> = lost_tenants
             .iter()
             .map(|lost| lost.active.tenant.name.as_str())
             .collect();
         let mut poll_time = loss.interval.start;
-        while poll_time < loss.interval.end {
-            poll_time = (poll_time + FILL_POLL_INTERVAL).min(loss.interval.end);
+        while poll_time < loss.fill_end {
+            poll_time = (poll_time + FILL_POLL_INTERVAL).min(loss.fill_end);
             sleep_until(poll_time).await;
             // One overloaded tenant must not postpone the pause of the others' fills.
             let is_complete = async |name: &&str| {
@@ -361,12 +387,8 @@ impl LoadClient {
     async fn count_false_failovers(&self, loss: &Loss, start_unix_ms: u64) -> Result<Report> {
         let mut report = Report::default();
         if self.role.index == 0 {
-            let nodes = self
-                .exclude_racks(&loss.down_racks)
-                .select_admin()
-                .list_nodes()
-                .await?;
-            let nodes: Vec<NodeStatus> = serde_json::from_value(nodes)?;
+            sleep_until(loss.interval.end).await;
+            let nodes = self.list_nodes(loss).await?;
             let end_unix_ms =
                 get_unix_microseconds() / 1000 - loss.interval.end.elapsed().as_millis() as u64;
             let failovers =

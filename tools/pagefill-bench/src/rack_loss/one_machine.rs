@@ -158,6 +158,7 @@ impl Machine<'_> {
         let role = ClientRole {
             index: 0,
             client_count: 1,
+            ranks: (0..arguments.load.tenants).collect(),
             plans: racks.iter().flat_map(|rack| rack.plans.clone()).collect(),
             shard_urls: vec![environment.store.location.endpoint.clone()],
             total_mb_per_s: self.total_mb_per_s,
@@ -190,7 +191,9 @@ impl Machine<'_> {
             let loss = Loss {
                 fault: arguments.faults[(index + seed as usize) % loss_count],
                 number: index + 1,
-                rack,
+                racks: vec![rack],
+                fill_end: fault_time + arguments.outage,
+                later_down_racks: Vec::new(),
                 interval: fault_time..fault_time + arguments.outage,
                 down_racks: vec![rack],
             };
@@ -201,7 +204,7 @@ impl Machine<'_> {
             client.wait_for_members().await?;
             deletion.await?;
         }
-        report.merge(client.verify_writes().await);
+        report.merge(client.verify_writes(Vec::new()).await);
         for rack in &racks {
             rack.report_processes(&mut report)?;
         }
@@ -244,7 +247,7 @@ impl Machine<'_> {
         loss: &Loss,
         rate: f64,
     ) -> Result<Report> {
-        let inject_fault = async { racks[loss.rack].inject_fault(loss.fault) };
+        let inject_fault = async { racks[loss.racks[0]].inject_fault(loss.fault) };
         let (mut report, loss_report, cpu_report) = tokio::join!(
             client.send_traffic(
                 Instant::now()..loss.interval.end,
@@ -252,7 +255,7 @@ impl Machine<'_> {
                 vec![loss.interval.clone()]
             ),
             client.measure_loss(loss, inject_fault),
-            measure_cpu_around_fault(racks, loss.rack, loss.interval.start),
+            measure_cpu_around_fault(racks, &loss.racks, loss.interval.start),
         );
         report.merge(loss_report?);
         report.merge(cpu_report);

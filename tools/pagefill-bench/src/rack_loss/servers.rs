@@ -27,6 +27,7 @@ pub struct ServerPlan {
     pub node_id: String,
     pub host: String,
     pub rack: usize,
+    pub zone: Option<usize>,
     pub port: u16,
     pub peer_port: u16,
 }
@@ -65,6 +66,7 @@ impl ServerGroup {
             node_id: format!("server-{rack}-{index}"),
             host: Ipv4Addr::LOCALHOST.to_string(),
             rack,
+            zone: None,
             port: allocate_address().port(),
             peer_port: allocate_address().port(),
         };
@@ -89,6 +91,7 @@ impl ServerGroup {
             .arg(format!("--peer-listen={address}:{}", plan.peer_port))
             .args(["--advertise", &plan.host, "--node-id", &plan.node_id])
             .arg(format!("--rack=rack-{}", plan.rack))
+            .args(plan.zone.map(|zone| format!("--zone=zone-{zone}")))
             .args(["--no-tls", "--key-file"])
             .arg(&self.key_path)
             .arg("--data-dir")
@@ -201,7 +204,7 @@ pub fn compute_mean(values: &[f64]) -> f64 {
 /// Reports the CPU use of `groups` before a fault, and that of the survivors after it.
 pub async fn measure_cpu_around_fault(
     groups: &[ServerGroup],
-    lost_rack: usize,
+    lost_racks: &[usize],
     fault_time: Instant,
 ) -> Report {
     // Reading the counters at the time of the fault would delay the first requests.
@@ -216,7 +219,7 @@ pub async fn measure_cpu_around_fault(
     let survivors = groups
         .iter()
         .zip(after)
-        .filter(|(group, _)| group.plans[0].rack != lost_rack);
+        .filter(|(group, _)| !lost_racks.contains(&group.plans[0].rack));
     let after: Vec<_> = survivors.map(|(_, percentage)| percentage).collect();
     let mut report = Report::default();
     report.add_value("server CPU % before a fault", compute_mean(&before));

@@ -119,14 +119,20 @@ impl StoreControl {
         Ok(RunningTrace(try_join_all(readings).await?))
     }
 
-    /// Returns the traced requests by tenant.
+    /// Returns the traced requests of each of `tenants`.
     pub async fn fetch_trace(
         &self,
         trace: RunningTrace,
+        tenants: Vec<&str>,
     ) -> Result<HashMap<String, Vec<TracedRequest>>> {
         let mut requests = HashMap::<_, Vec<_>>::new();
         for (url, (origin, origin_us)) in self.shard_urls.iter().zip(trace.0) {
-            let response = self.http.get(format!("{url}/_trace")).send().await?;
+            let response = self
+                .http
+                .get(format!("{url}/_trace"))
+                .json(&json!({"key_segments": tenants}))
+                .send()
+                .await?;
             let entries: Vec<TraceEntry> = response.error_for_status()?.json().await?;
             let locate_time =
                 |time_us: u64| origin + Duration::from_micros(time_us.saturating_sub(origin_us));

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::connection::ConnectionPool;
 use super::tenant::ZIPF_EXPONENT;
 use super::{Class, Tenant};
-use crate::report::Report;
+use crate::report::{Report, Summary};
 use crate::traffic::{Outcome, Sample, generate_arrivals};
 
 /// The share of searches, read transactions and ORM pages in the traffic.
@@ -28,6 +28,7 @@ const MAX_SERVER_SHARE: f64 = 0.5;
 const CANCELLATION_DELAY: Duration = Duration::from_millis(100);
 /// Requests are reported as "before a fault" for this long.
 pub const BASELINE_DURATION: Duration = Duration::from_secs(3);
+const LOG_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Returns each rank's share of the traffic by Zipf's law, with the largest shares capped.
 pub fn compute_traffic_shares(tenant_count: usize, server_count: usize) -> Vec<f64> {
@@ -125,20 +126,45 @@ pub struct Traffic {
     pub losses: Vec<Range<Instant>>,
 }
 
+#[derive(Default)]
+struct Results {
+    report: Report,
+    /// Those since the last log line.
+    recent_samples: Vec<Sample>,
+}
+
+impl Results {
+    fn add_result(&mut self, (name, sample): (Option<String>, Sample)) {
+        self.recent_samples.push(sample.clone());
+        match name {
+            Some(name) => self.report.add_samples(&name, [sample]),
+            None if sample.outcome == Outcome::Correct => {}
+            None => (self.report).add_samples("traffic that failed at other times", [sample]),
+        }
+    }
+}
+
 impl Traffic {
-    /// Returns `None` for a time that is not reported.
-    fn describe_period(&self, time: Instant) -> Option<&'static str> {
-        let Some(loss) = self.losses.iter().rfind(|loss| loss.contains(&time)) else {
-            let is_next = |loss: &Range<Instant>| {
-                (loss.start - BASELINE_DURATION..loss.start).contains(&time)
-            };
-            return self.losses.iter().any(is_next).then_some("before a fault");
+    /// Returns `None` for a time that is not reported. Each of several losses has its own periods.
+    fn describe_period(&self, time: Instant) -> Option<String> {
+        let find_loss =
+            |predicate: &dyn Fn(&Range<Instant>) -> bool| self.losses.iter().rposition(predicate);
+        let index = find_loss(&|loss| loss.contains(&time))
+            .or_else(|| {
+                find_loss(&|loss| (loss.start - BASELINE_DURATION..loss.start).contains(&time))
+            })
+            .or_else(|| find_loss(&|loss| loss.start <= time))?;
+        let elapsed = time.checked_duration_since(self.losses[index].start);
+        let period = match elapsed.map(|elapsed| elapsed.as_secs()) {
+            None => "before a fault",
+            Some(0) => "second 0",
+            Some(1..10) => "seconds 1 to 9",
+            Some(10..60) => "seconds 10 to 59",
+            Some(_) => "seconds 60 and later",
         };
-        Some(match (time - loss.start).as_secs() {
-            0 => "second 0",
-            1..10 => "seconds 1 to 9",
-            10..60 => "seconds 10 to 59",
-            _ => "seconds 60 and later",
+        Some(match self.losses.len() {
+            1 => period.to_owned(),
+            _ => format!("loss {:02}, {period}", index + 1),
         })
     }
 
@@ -146,24 +172,24 @@ impl Traffic {
     pub async fn send_traffic(self) -> Report {
         let runtime = Handle::current();
         // A thread's sleep is precise, and Tokio's timer is over 1 ms late on average.
-        let tasks = tokio::task::spawn_blocking(move || self.spawn_requests(&runtime));
-        let mut report = Report::default();
-        for (name, sample) in tasks
-            .await
-            .expect("the thread does not panic")
-            .join_all()
-            .await
-        {
-            match name {
-                Some(name) => report.add_samples(&name, [sample]),
-                None if sample.outcome == Outcome::Correct => {}
-                None => report.add_samples("traffic that failed at other times", [sample]),
-            }
+        let sending = tokio::task::spawn_blocking(move || {
+            let mut results = Results::default();
+            let tasks = self.spawn_requests(&runtime, &mut results);
+            (tasks, results)
+        });
+        let (tasks, mut results) = sending.await.expect("the thread does not panic");
+        for result in tasks.join_all().await {
+            results.add_result(result);
         }
-        report
+        results.report
     }
 
-    fn spawn_requests(&self, runtime: &Handle) -> JoinSet<(Option<String>, Sample)> {
+    fn spawn_requests(
+        &self,
+        runtime: &Handle,
+        results: &mut Results,
+    ) -> JoinSet<(Option<String>, Sample)> {
+        let mut log_time = self.interval.start + LOG_INTERVAL;
         let mut rate = self.miss_rate;
         let cumulative_rates: Vec<_> = (self.tenants.iter())
             .map(|active| {
@@ -175,6 +201,14 @@ impl Traffic {
         for time in generate_arrivals(self.interval.start, rate)
             .take_while(|&time| time < self.interval.end)
         {
+            while let Some(result) = tasks.try_join_next() {
+                results.add_result(result.expect("the task does not panic"));
+            }
+            if time >= log_time {
+                log_time += LOG_INTERVAL;
+                let summary = Summary::from_samples(&std::mem::take(&mut results.recent_samples));
+                tracing::info!(in_flight_count = tasks.len(), ?summary, "traffic");
+            }
             std::thread::sleep(time.saturating_duration_since(Instant::now()));
             let (draw, period) = (fastrand::f64() * rate, self.describe_period(time));
             if draw < self.miss_rate {
