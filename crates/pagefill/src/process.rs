@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
@@ -19,8 +20,9 @@ use crate::log_queue::LogQueue;
 /// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
 /// a thousand wait at once.
 const MAX_BLOCKING_THREAD_COUNT: usize = 1100;
+const THREAD_EXIT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Long enough that a failover finds threads waiting.
-const BLOCKING_THREAD_KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(120);
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(120);
 /// Workers move bytes and run short requests; long SQL runs on blocking threads.
 const MAX_DEFAULT_WORKER_COUNT: usize = 16;
 /// Takes 128 KiB of kernel memory.
@@ -109,7 +111,8 @@ impl ProcessOptions {
             .build()?;
         let result = runtime.block_on(command);
         // Dropping the runtime would wait for blocking threads, which may be waiting for the store.
-        runtime.shutdown_background();
+        // Not waiting at all would detach threads while they exit, which can crash glibc.
+        runtime.shutdown_timeout(THREAD_EXIT_TIMEOUT);
         let Some(queue) = log_queue else {
             return result.map(|()| ExitCode::SUCCESS);
         };
