@@ -8,6 +8,7 @@ use pagefill_hrana::{Stmt, StreamRequest};
 
 use self::execution::list_texts;
 use crate::effects::{Control, Effects};
+use crate::relay::fetch_dump;
 use crate::routing::{Router, Servers};
 use crate::stream::Stream;
 use crate::tls::Tls;
@@ -150,6 +151,13 @@ impl Connection {
             parameter_names: result.params.into_iter().map(|param| param.name).collect(),
             is_read_only: result.is_readonly,
         })
+    }
+
+    /// Returns the tenant's committed state as SQL text.
+    pub async fn fetch_dump(&self) -> Result<String> {
+        let content = fetch_dump(&mut self.stream.get_router().clone()).await?;
+        String::from_utf8(content.into())
+            .map_err(|error| Error::new("HTTP_ERROR", format!("invalid dump: {error}")))
     }
 
     pub async fn transaction(&mut self, mode: TransactionMode) -> Result<Transaction<'_>> {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::effects::Effects;
 pub use crate::request::BatonInspector;
 use crate::request::{Payload, Request};
-use crate::routing::Safety;
+use crate::routing::{Router, Safety};
 use crate::session::Session;
 use crate::{Client, Config, Error, Result};
 
@@ -123,16 +123,18 @@ impl RelayedStream {
     pub async fn fetch_dump(&mut self, sender: &Sender) -> Result<Response> {
         let router = &mut self.session.router;
         router.config = sender.apply(&self.config)?;
-        let (request, deadline) = (Request::dump(), Instant::now() + router.config.timeout);
-        let reply = router
-            .send_request(&request, None, Safety::default(), deadline)
-            .await;
         Ok(Response {
             baton: None,
-            content: reply.map_err(|failure| failure.error)?.content,
+            content: fetch_dump(router).await?,
             may_have_committed: false,
         })
     }
+}
+
+pub(crate) async fn fetch_dump(router: &mut Router) -> Result<Bytes> {
+    let (request, deadline) = (Request::dump(), Instant::now() + router.config.timeout);
+    let reply = router.send_request(&request, None, Safety::default(), deadline);
+    Ok(reply.await.map_err(|failure| failure.error)?.content)
 }
 
 /// Converts the `content` of a pipeline with one batch to the lines of a cursor.

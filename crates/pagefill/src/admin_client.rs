@@ -19,19 +19,19 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct AdminOptions {
     /// URL of any server of the cluster
     #[arg(long, env = "PAGEFILL_URL", default_value = "http://127.0.0.1:8080")]
-    url: String,
+    pub url: String,
 
     /// Token from `pagefill token --admin`; the variable keeps it out of the process list
     #[arg(long, env = "PAGEFILL_TOKEN")]
-    token: Option<String>,
+    pub token: Option<String>,
 
     /// Cluster key, to sign a short-lived admin token if --token is absent
     #[arg(long, env = "PAGEFILL_KEY_FILE", value_name = "FILE")]
-    key_file: Option<PathBuf>,
+    pub key_file: Option<PathBuf>,
 
     /// PEM certificates to trust instead of the system's
     #[arg(long, env = "PAGEFILL_TLS_CA", value_name = "FILE")]
-    tls_ca: Option<PathBuf>,
+    pub tls_ca: Option<PathBuf>,
 
     /// Print JSON
     #[arg(long)]

@@ -13,12 +13,15 @@ mod listen;
 mod local_cluster;
 mod log_queue;
 mod metrics;
+mod migrate;
 mod operate;
 mod output;
 mod process;
 mod proxy;
 mod serve;
 mod settings;
+mod shell;
+mod sql_client;
 mod standby_cache;
 mod target;
 mod token;
@@ -72,6 +75,10 @@ enum Command {
     Tenants(operate::TenantsArgs),
     /// Create an empty tenant
     Create(operate::CreateArgs),
+    /// Run SQL on a tenant, interactively or from a script
+    Shell(shell::ShellArgs),
+    /// Apply numbered SQL files to all or some tenants, once each
+    Migrate(migrate::MigrateArgs),
     /// Delete a tenant, which can be undeleted until retention ends
     Delete(operate::DeleteArgs),
     /// Bring back a deleted tenant with its restore points
@@ -131,6 +138,8 @@ impl Command {
             Self::Status(args) => args.run().await,
             Self::Tenants(args) => args.run().await,
             Self::Create(args) => args.run().await,
+            Self::Shell(args) => args.run().await,
+            Self::Migrate(args) => args.run().await,
             Self::Delete(args) => args.run().await,
             Self::Durability(args) => args.run().await,
             Self::AcceptDataLoss(args) => args.run().await,

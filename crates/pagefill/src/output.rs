@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use comfy_table::{Table, presets};
+use comfy_table::{Cell, Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,9 +28,11 @@ pub fn print_result(is_json: bool, json: serde_json::Value, text: impl Display) 
 }
 
 /// Returns a table without borders, which `grep` and `awk` can read.
-pub fn create_table<const N: usize>(header: [&str; N]) -> Table {
+pub fn create_table(header: impl IntoIterator<Item = impl Into<Cell>>) -> Table {
     let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(header);
+    table
+        .load_style(presets::NOTHING)
+        .set_header(Vec::from_iter(header));
     table
         .column_iter_mut()
         .for_each(|column| _ = column.set_padding((0, 2)));
@@ -44,6 +46,17 @@ pub fn format_bytes(byte_count: u64) -> String {
 /// Returns a bar that counts bytes. It is drawn only on a terminal, and cleared when dropped.
 pub fn create_progress_bar(label: &str) -> ProgressBar {
     let template = "{msg} [{wide_bar:.green}] {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
+    create_bar(label, template)
+}
+
+/// Like [`create_progress_bar`], for `count` items.
+pub fn create_count_bar(label: &str, count: usize) -> ProgressBar {
+    let bar = create_bar(label, "{msg} [{wide_bar:.green}] {pos}/{len}, {eta} left");
+    bar.set_length(count as u64);
+    bar
+}
+
+fn create_bar(label: &str, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     let bar = ProgressBar::no_length()
         .with_style(style.progress_chars("=> "))

@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use clap::builder::BoolishValueParser;
-use pagefill_client::{Client, Config};
+use pagefill_client::Config;
 use pagefill_cluster::resolve_address;
 use pagefill_server::{AppState, Proxy, build_proxy_router};
 
 use crate::listen::TlsOptions;
 use crate::process::StopSignals;
+use crate::sql_client::{create_client, create_config, normalize_url};
 
 #[derive(Args)]
 pub struct ProxyArgs {
@@ -50,19 +51,6 @@ pub struct ProxyArgs {
     tls: TlsOptions,
 }
 
-/// Returns `url` with a scheme and without a final slash.
-fn normalize_url(url: &str) -> Result<String> {
-    let url = url.trim().trim_end_matches('/');
-    ensure!(
-        url.rsplit('/').nth(1) != Some("t"),
-        "--url must be a server's URL without /t/TENANT/, as the proxy serves every tenant"
-    );
-    Ok(match url.contains("://") {
-        true => url.to_owned(),
-        false => format!("http://{url}"),
-    })
-}
-
 impl ProxyArgs {
     pub async fn run(self) -> Result<()> {
         let urls = self.url.iter().map(|url| normalize_url(url));
@@ -70,14 +58,7 @@ impl ProxyArgs {
         let is_cluster_local = Config::new(&urls.join(","))
             .context("invalid --url")?
             .has_loopback_url();
-        let client = match &self.tls_ca {
-            Some(path) => {
-                let describe = || format!("cannot use --tls-ca {}", path.display());
-                let pem = std::fs::read(path).with_context(describe)?;
-                Client::with_root_certificates(&pem).with_context(describe)?
-            }
-            None => Client::new(),
-        };
+        let client = create_client(self.tls_ca.as_deref())?;
         let listener = self.tls.bind_listener(self.listen)?;
         ensure!(
             !urls.contains(&listener.get_url()?),
@@ -85,11 +66,7 @@ impl ProxyArgs {
             self.listen
         );
         let proxy = Proxy::new(client, move |tenant| {
-            let urls: Vec<_> = urls
-                .iter()
-                .map(|url| format!("{url}/t/{tenant}/"))
-                .collect();
-            let config = Config::new(&urls.join(","))?.with_timeout(*self.timeout);
+            let config = create_config(&urls, tenant.as_str())?.with_timeout(*self.timeout);
             Ok(if self.seeds_only {
                 config.with_seeds_only()
             } else {

@@ -1,0 +1,99 @@
+//! Connections to tenants, for the commands that run SQL.
+
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use pagefill_client::{Client, Config, Connection};
+use pagefill_format::TenantName;
+use pagefill_server::{Claims, KeyFile, Permission};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::admin_client::AdminOptions;
+use crate::token::compute_expiry;
+
+/// Longer than a shell session or a migration of one tenant.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// Returns `url` with a scheme and without a final slash.
+pub fn normalize_url(url: &str) -> Result<String> {
+    let url = url.trim().trim_end_matches('/');
+    ensure!(
+        url.rsplit('/').nth(1) != Some("t"),
+        "--url must be a server's URL, without /t/TENANT/"
+    );
+    Ok(match url.contains("://") {
+        true => url.to_owned(),
+        false => format!("http://{url}"),
+    })
+}
+
+pub fn create_client(ca_path: Option<&Path>) -> Result<Client> {
+    let Some(path) = ca_path else {
+        return Ok(Client::new());
+    };
+    let describe = || format!("cannot use --tls-ca {}", path.display());
+    let pem = std::fs::read(path).with_context(describe)?;
+    Client::with_root_certificates(&pem).with_context(describe)
+}
+
+pub fn create_config(urls: &[String], tenant: &str) -> pagefill_client::Result<Config> {
+    let urls = Vec::from_iter(urls.iter().map(|url| format!("{url}/t/{tenant}/")));
+    Config::new(&urls.join(","))
+}
+
+/// An admin token runs no SQL, but can issue a tenant's. The server checks the signature.
+fn is_admin_token(token: &str) -> bool {
+    let payload =
+        (token.trim().split('.').nth(1)).and_then(|text| URL_SAFE_NO_PAD.decode(text).ok());
+    let claims = payload.and_then(|payload| serde_json::from_slice::<Claims>(&payload).ok());
+    claims.is_some_and(|claims| claims.admin_permission.is_some())
+}
+
+pub struct SqlClient<'a> {
+    options: &'a AdminOptions,
+    urls: Vec<String>,
+    client: Client,
+}
+
+impl<'a> SqlClient<'a> {
+    pub fn new(options: &'a AdminOptions) -> Result<Self> {
+        let urls = options.url.split(',').map(normalize_url);
+        Ok(Self {
+            options,
+            urls: urls.collect::<Result<_>>()?,
+            client: create_client(options.tls_ca.as_deref())?,
+        })
+    }
+
+    pub async fn connect(&self, tenant: &TenantName) -> Result<Connection> {
+        let config = create_config(&self.urls, tenant.as_str()).context("invalid --url")?;
+        let token = self.obtain_token(tenant).await?;
+        Ok(self.client.connect(&config.with_token(&token)?))
+    }
+
+    async fn obtain_token(&self, tenant: &TenantName) -> Result<String> {
+        let (None, Some(key_path)) = (&self.options.token, &self.options.key_file) else {
+            let token = self.options.token.clone().unwrap_or_default();
+            if !is_admin_token(&token) {
+                return Ok(token);
+            }
+            let body =
+                json!({"expires_in": humantime::format_duration(TOKEN_LIFETIME).to_string()});
+            let path = ["tenants", tenant.as_str(), "tokens"];
+            let reply: serde_json::Value =
+                self.options.send_json(Method::POST, &path, body).await?;
+            return Ok(reply["token"].as_str().unwrap_or_default().to_owned());
+        };
+        KeyFile::new(key_path).read_keys()?[0].sign_token(&Claims {
+            tenant: Some(tenant.to_string()),
+            tenant_permission: Some(Permission::ReadWrite),
+            expiry_unix_seconds: Some(compute_expiry(TOKEN_LIFETIME)),
+            issued_at_unix_seconds: Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1000.0),
+            ..Claims::default()
+        })
+    }
+}

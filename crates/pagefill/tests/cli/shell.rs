@@ -1,0 +1,64 @@
+//! `pagefill shell`.
+
+use std::fs::File;
+use std::process::Command;
+
+use crate::driver::{Service, TENANT};
+use crate::fixture::{build_admin_command, expect_failure, expect_success};
+
+fn build_shell(service: &Service, tenant: &str, arguments: &[&str]) -> Command {
+    let mut command = build_admin_command(&service.cluster.servers[0], &["shell", tenant]);
+    command.args(arguments);
+    command
+}
+
+fn pipe_script(service: &Service, tenant: &str, script: &str) -> Command {
+    let path = service.fixture.get_path("script.sql");
+    std::fs::write(&path, script).unwrap();
+    let mut command = build_shell(service, tenant, &[]);
+    command.stdin(File::open(path).unwrap());
+    command
+}
+
+#[tokio::test]
+async fn script_prints_rows_and_its_dump_loads_in_another_tenant() {
+    let service = Service::start(1, &[]).await;
+    let script = "\u{feff}CREATE TRIGGER copy AFTER INSERT ON t WHEN new.id = 1 BEGIN\r\n\
+                  INSERT INTO t VALUES (2, x'ff');\r\nEND;\r\n-- a comment\r\n.tables\r\n\
+                  INSERT INTO t VALUES (1, 'a;\r\n.b'), (3, NULL); SELECT 1.0 AS a, char(27) AS b;\r\n\
+                  .mode csv\r\nSELECT * FROM t";
+    assert_eq!(
+        expect_success(pipe_script(&service, TENANT, script)).await,
+        "t\na    b\n1.0  \\u{1b}\nid,value\n1,\"a;\n.b\"\n2,x'ff'\n3,\n"
+    );
+
+    let admin = service.cluster.servers[0].admin();
+    admin.create_tenant("copy").await.unwrap();
+    let dump = expect_success(build_shell(&service, TENANT, &[".dump"])).await;
+    expect_success(pipe_script(&service, "copy", &dump)).await;
+    let arguments = ["--json", ".schema t", "SELECT * FROM t"];
+    let output = expect_success(build_shell(&service, "copy", &arguments)).await;
+    assert!(output.contains("CREATE TRIGGER copy"), "{output}");
+    assert!(output.contains(r#""rows":[[1,"a;\n.b"],"#), "{output}");
+    assert_eq!(
+        output,
+        expect_success(build_shell(&service, TENANT, &arguments)).await
+    );
+}
+
+#[tokio::test]
+async fn script_stops_at_a_failure_and_reports_a_transaction_left_open() {
+    let service = Service::start(1, &[]).await;
+    for (script, expected_message) in [
+        (
+            "BEGIN;\nINSERT INTO t VALUES (1, 1);\nbad;\nCOMMIT;",
+            "line 3: SQLITE_ERROR",
+        ),
+        ("BEGIN; INSERT INTO t VALUES (1, 1);", "rolled back"),
+        (".tabels\nINSERT INTO t VALUES (1, 1);", "invalid command"),
+    ] {
+        expect_failure(pipe_script(&service, TENANT, script), expected_message).await;
+    }
+    let command = build_shell(&service, TENANT, &["SELECT count(*) AS n FROM t"]);
+    assert_eq!(expect_success(command).await, "n\n0\n");
+}
