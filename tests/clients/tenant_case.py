@@ -78,11 +78,20 @@ class TenantTestCase(unittest.TestCase):
     def run_javascript(
         self, arguments: list[str], scheme: str, inject_fault: Callable[[], None] | None = None
     ) -> None:
+        environment = {"DATABASE_URL": self.get_url(scheme), "AUTH_TOKEN": self.token}
+        self.run_program(["node", "--import", "tsx", *arguments], environment, inject_fault)
+
+    def run_program(
+        self,
+        command: list[str],
+        environment: dict[str, str],
+        inject_fault: Callable[[], None] | None,
+    ) -> None:
         """Runs a program that follows the protocol of test_failovers.py."""
         with subprocess.Popen(
-            ["node", "--import", "tsx", *arguments],
+            command,
             cwd=SOURCE_DIRECTORY / "javascript",
-            env=os.environ | {"DATABASE_URL": self.get_url(scheme), "AUTH_TOKEN": self.token},
+            env=os.environ | environment,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         ) as client:

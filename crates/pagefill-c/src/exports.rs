@@ -1,0 +1,353 @@
+//! The functions of SQLite's API that differ for a tenant. The build script forwards all others.
+
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ptr;
+
+use libsqlite3_sys as ffi;
+use pagefill_hrana::lexer::{is_any_keyword, starts_with_keywords};
+
+use crate::error::Error;
+use crate::handle::{decode_utf16, open_tenant, report_result, with_statement, with_tenant};
+use crate::script::{RowCallback, execute_script};
+
+type Database = *mut ffi::sqlite3;
+type Stmt = *mut ffi::sqlite3_stmt;
+type Text = *const c_char;
+type Text16 = *const u16;
+/// Any pointer that only SQLite uses, such as a callback.
+type Opaque = *mut c_void;
+
+/// Exports each function. Its body returns `None` to leave the call to SQLite.
+macro_rules! intercept {
+    ($(fn $name:ident($($argument:ident: $type:ty),*) -> $output:ty $body:block)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> $output {
+            unsafe extern "C" {
+                #[link_name = concat!("local_", stringify!($name))]
+                fn local($($argument: $type),*) -> $output;
+            }
+            // SAFETY: the caller follows the contract that SQLite documents for this function.
+            unsafe { Option::unwrap_or_else($body, || local($($argument),*)) }
+        }
+    )*};
+}
+
+/// Exports functions that read the current row or its column names.
+macro_rules! intercept_row {
+    ($(fn $name:ident($($index:ident)?) -> $output:ty;)*) => {$(
+        intercept! {
+            fn $name(handle: Stmt $(, $index: c_int)?) -> $output {
+                with_statement(handle, |statement, _| $name(statement.rows.local_statement $(, $index)?))
+            }
+        }
+    )*};
+}
+
+intercept_row! {
+    fn sqlite3_column_count() -> c_int;
+    fn sqlite3_data_count() -> c_int;
+    fn sqlite3_column_blob(index) -> Opaque;
+    fn sqlite3_column_bytes(index) -> c_int;
+    fn sqlite3_column_bytes16(index) -> c_int;
+    fn sqlite3_column_double(index) -> f64;
+    fn sqlite3_column_int(index) -> c_int;
+    fn sqlite3_column_int64(index) -> i64;
+    fn sqlite3_column_name(index) -> Text;
+    fn sqlite3_column_name16(index) -> Text16;
+    fn sqlite3_column_text(index) -> Text;
+    fn sqlite3_column_text16(index) -> Text16;
+    fn sqlite3_column_type(index) -> c_int;
+    fn sqlite3_column_value(index) -> Opaque;
+}
+
+// Connections.
+intercept! {
+    fn sqlite3_open(name: Text, output: *mut Database) -> c_int {
+        open_tenant(read_bytes(name), output, 0)
+    }
+    fn sqlite3_open16(name: Text16, output: *mut Database) -> c_int {
+        open_tenant(decode_utf16(name, -1).as_bytes(), output, 0)
+    }
+    fn sqlite3_open_v2(name: Text, output: *mut Database, flags: c_int, vfs: Text) -> c_int {
+        open_tenant(read_bytes(name), output, flags)
+    }
+    fn sqlite3_close_v2(database: Database) -> c_int {
+        defer_close(database)
+    }
+    fn sqlite3_exec(database: Database, sql: Text, callback: Option<RowCallback>, context: Opaque, message: *mut *mut c_char) -> c_int {
+        with_tenant(database, |_| ()).map(|()| execute_script(database, sql, (callback, context), message))
+    }
+    fn sqlite3_changes(database: Database) -> c_int {
+        with_tenant(database, |tenant| tenant.connection.get_changes() as c_int)
+    }
+    fn sqlite3_changes64(database: Database) -> i64 {
+        with_tenant(database, |tenant| tenant.connection.get_changes())
+    }
+    fn sqlite3_total_changes(database: Database) -> c_int {
+        with_tenant(database, |tenant| tenant.connection.get_total_changes() as c_int)
+    }
+    fn sqlite3_total_changes64(database: Database) -> i64 {
+        with_tenant(database, |tenant| tenant.connection.get_total_changes())
+    }
+    fn sqlite3_last_insert_rowid(database: Database) -> i64 {
+        with_tenant(database, |tenant| tenant.connection.refresh_last_insert_rowid()).and(None)
+    }
+    fn sqlite3_get_autocommit(database: Database) -> c_int {
+        with_tenant(database, |tenant| (!tenant.connection.is_in_transaction()).into())
+    }
+    fn sqlite3_txn_state(database: Database, schema: Text) -> c_int {
+        with_tenant(database, |tenant| ffi::SQLITE_TXN_WRITE * c_int::from(tenant.connection.is_in_transaction()))
+    }
+    fn sqlite3_db_readonly(database: Database, schema: Text) -> c_int {
+        with_tenant(database, |tenant| tenant.connection.is_read_only.into())
+    }
+}
+
+// Statements.
+intercept! {
+    fn sqlite3_prepare(database: Database, sql: Text, length: c_int, output: *mut Stmt, tail: *mut Text) -> c_int {
+        with_tenant(database, |tenant| tenant.prepare_utf8((sql, length), output, tail))
+    }
+    fn sqlite3_prepare_v2(database: Database, sql: Text, length: c_int, output: *mut Stmt, tail: *mut Text) -> c_int {
+        with_tenant(database, |tenant| tenant.prepare_utf8((sql, length), output, tail))
+    }
+    fn sqlite3_prepare_v3(database: Database, sql: Text, length: c_int, flags: c_uint, output: *mut Stmt, tail: *mut Text) -> c_int {
+        with_tenant(database, |tenant| tenant.prepare_utf8((sql, length), output, tail))
+    }
+    fn sqlite3_prepare16(database: Database, sql: Text16, length: c_int, output: *mut Stmt, tail: *mut Text16) -> c_int {
+        with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail))
+    }
+    fn sqlite3_prepare16_v2(database: Database, sql: Text16, length: c_int, output: *mut Stmt, tail: *mut Text16) -> c_int {
+        with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail))
+    }
+    fn sqlite3_prepare16_v3(database: Database, sql: Text16, length: c_int, flags: c_uint, output: *mut Stmt, tail: *mut Text16) -> c_int {
+        with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail))
+    }
+    fn sqlite3_step(handle: Stmt) -> c_int {
+        with_statement(handle, |statement, connection| {
+            let result = statement.step(connection);
+            let result = result.map(|has_row| if has_row { ffi::SQLITE_ROW } else { ffi::SQLITE_DONE });
+            report_result(ffi::sqlite3_db_handle(handle), result)
+        })
+    }
+    fn sqlite3_reset(handle: Stmt) -> c_int {
+        with_statement(handle, |statement, _| {
+            statement.reset().map_or_else(|error| error.report(ffi::sqlite3_db_handle(handle)), |()| ffi::SQLITE_OK)
+        })
+    }
+    fn sqlite3_finalize(handle: Stmt) -> c_int {
+        finalize_statement(handle)
+    }
+    fn sqlite3_column_decltype(handle: Stmt, index: c_int) -> Text {
+        with_statement(handle, |statement, _| statement.rows.get_declared_type(index))
+    }
+    fn sqlite3_sql(handle: Stmt) -> Text {
+        with_statement(handle, |statement, _| statement.sql.as_ptr())
+    }
+    fn sqlite3_expanded_sql(handle: Stmt) -> Text {
+        with_statement(handle, |_, _| ptr::null())
+    }
+    fn sqlite3_stmt_readonly(handle: Stmt) -> c_int {
+        with_statement(handle, |statement, _| statement.is_read_only.into())
+    }
+    fn sqlite3_stmt_isexplain(handle: Stmt) -> c_int {
+        with_statement(handle, |statement, _| {
+            let starts_with = |keywords| starts_with_keywords(&statement.sql.to_string_lossy(), keywords);
+            c_int::from(starts_with(&["EXPLAIN"])) + c_int::from(starts_with(&["EXPLAIN", "QUERY"]))
+        })
+    }
+}
+
+// Drivers define functions for every connection, so only their use fails.
+intercept! {
+    fn sqlite3_create_function(database: Database, name: Text, count: c_int, flags: c_int, data: Opaque, scalar: Opaque, step: Opaque, finish: Opaque) -> c_int {
+        record_definition(database, &read_name(name), [scalar, step])
+    }
+    fn sqlite3_create_function16(database: Database, name: Text16, count: c_int, flags: c_int, data: Opaque, scalar: Opaque, step: Opaque, finish: Opaque) -> c_int {
+        record_definition(database, &decode_utf16(name, -1), [scalar, step])
+    }
+    fn sqlite3_create_function_v2(database: Database, name: Text, count: c_int, flags: c_int, data: Opaque, scalar: Opaque, step: Opaque, finish: Opaque, destroy: Opaque) -> c_int {
+        record_definition(database, &read_name(name), [scalar, step])
+    }
+    fn sqlite3_create_window_function(database: Database, name: Text, count: c_int, flags: c_int, data: Opaque, step: Opaque, finish: Opaque, value: Opaque, inverse: Opaque, destroy: Opaque) -> c_int {
+        record_definition(database, &read_name(name), [step])
+    }
+    fn sqlite3_create_collation(database: Database, name: Text, encoding: c_int, data: Opaque, compare: Opaque) -> c_int {
+        record_definition(database, &read_name(name), [compare])
+    }
+    fn sqlite3_create_collation16(database: Database, name: Text16, encoding: c_int, data: Opaque, compare: Opaque) -> c_int {
+        record_definition(database, &decode_utf16(name, -1), [compare])
+    }
+    fn sqlite3_create_collation_v2(database: Database, name: Text, encoding: c_int, data: Opaque, compare: Opaque, destroy: Opaque) -> c_int {
+        record_definition(database, &read_name(name), [compare])
+    }
+    fn sqlite3_commit_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        record_hook(database, "a commit hook", callback)
+    }
+    fn sqlite3_rollback_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        record_hook(database, "a rollback hook", callback)
+    }
+    fn sqlite3_update_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        record_hook(database, "an update hook", callback)
+    }
+    fn sqlite3_preupdate_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        record_hook(database, "a preupdate hook", callback)
+    }
+}
+
+// What needs the database in this process.
+intercept! {
+    fn sqlite3_set_authorizer(database: Database, callback: Opaque, data: Opaque) -> c_int {
+        refuse_callback(database, "an authorizer", callback)
+    }
+    fn sqlite3_trace_v2(database: Database, mask: c_uint, callback: Opaque, data: Opaque) -> c_int {
+        refuse_callback(database, "tracing", callback)
+    }
+    fn sqlite3_trace(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        refuse_callback(database, "tracing", callback).map(|_| ptr::null_mut())
+    }
+    fn sqlite3_profile(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        refuse_callback(database, "tracing", callback).map(|_| ptr::null_mut())
+    }
+    fn sqlite3_backup_init(target: Database, target_schema: Text, source: Database, source_schema: Text) -> Opaque {
+        (with_tenant(source, |_| ()).or(with_tenant(target, |_| ())))
+            .map(|()| Error::unsupported("the backup API").report(target))
+            .map(|_| ptr::null_mut())
+    }
+    fn sqlite3_serialize(database: Database, schema: Text, size: *mut i64, flags: c_uint) -> Opaque {
+        refuse_feature(database, "sqlite3_serialize", size, -1).map(|_| ptr::null_mut())
+    }
+    fn sqlite3_deserialize(database: Database, schema: Text, data: Opaque, size: i64, capacity: i64, flags: c_uint) -> c_int {
+        refuse_feature(database, "sqlite3_deserialize", ptr::null_mut(), ())
+            .inspect(|_| if flags & ffi::SQLITE_DESERIALIZE_FREEONCLOSE != 0 { ffi::sqlite3_free(data) })
+    }
+    fn sqlite3_blob_open(database: Database, schema: Text, table: Text, column: Text, rowid: i64, flags: c_int, output: *mut Opaque) -> c_int {
+        refuse_feature(database, "incremental blob I/O", output, ptr::null_mut())
+    }
+    fn sqlite3_load_extension(database: Database, path: Text, entry_point: Text, message: *mut Text) -> c_int {
+        refuse_with_message(database, "loading an extension", message)
+    }
+    fn sqlite3_get_table(database: Database, sql: Text, output: *mut Opaque, row_count: Opaque, column_count: Opaque, message: *mut Text) -> c_int {
+        refuse_with_message(database, "sqlite3_get_table", message).inspect(|_| *output = ptr::null_mut())
+    }
+    fn sqlite3_table_column_metadata(database: Database, schema: Text, table: Text, column: Text, declared_type: Opaque, collation: Opaque, is_not_null: Opaque, is_primary_key: Opaque, is_autoincrement: Opaque) -> c_int {
+        refuse_feature(database, "sqlite3_table_column_metadata", ptr::null_mut(), ())
+    }
+    fn sqlite3session_create(database: Database, schema: Text, output: *mut Opaque) -> c_int {
+        refuse_feature(database, "the session extension", output, ptr::null_mut())
+    }
+}
+
+unsafe fn read_bytes<'a>(text: Text) -> &'a [u8] {
+    match text.is_null() {
+        true => &[],
+        // SAFETY: `text` is a C string.
+        false => unsafe { CStr::from_ptr(text) }.to_bytes(),
+    }
+}
+
+unsafe fn read_name(text: Text) -> String {
+    // SAFETY: `text` is null or a C string.
+    String::from_utf8_lossy(unsafe { read_bytes(text) }).into_owned()
+}
+
+/// SQLite would drop the tenant at once, although its statements may still run.
+unsafe fn defer_close(database: Database) -> Option<c_int> {
+    // SAFETY: `database` is null or open.
+    unsafe {
+        with_tenant(database, |tenant| {
+            tenant.is_closing = !tenant.statements.is_empty();
+            tenant.is_closing.then_some(ffi::SQLITE_OK)
+        })?
+    }
+}
+
+unsafe fn finalize_statement(handle: Stmt) -> Option<c_int> {
+    // SAFETY: `handle` is null or a statement, and neither it nor a closed database is used again.
+    unsafe {
+        let database = ffi::sqlite3_db_handle(handle);
+        let (code, must_close) = with_tenant(database, |tenant| {
+            let result = tenant.statements.remove(&handle)?.reset();
+            let code = result.map_or_else(|error| error.report(database), |()| ffi::SQLITE_OK);
+            Some((code, tenant.is_closing && tenant.statements.is_empty()))
+        })??;
+        if must_close {
+            sqlite3_close_v2(database);
+        }
+        Some(code)
+    }
+}
+
+/// Leaves the call to SQLite, which owns the program's data, unless it cannot take effect.
+unsafe fn record_definition<const N: usize>(
+    database: Database,
+    name: &str,
+    callbacks: [Opaque; N],
+) -> Option<c_int> {
+    // SAFETY: `database` is null or open.
+    unsafe {
+        with_tenant(database, |tenant| {
+            let names = &mut tenant.connection.local_names;
+            match callbacks.iter().all(|callback| callback.is_null()) {
+                true => names.remove(&name.to_ascii_lowercase()),
+                false => names.insert(name.to_ascii_lowercase()),
+            };
+            // Columns use these without a statement naming them.
+            is_any_keyword(name, &["BINARY", "NOCASE", "RTRIM"])
+                .then(|| Error::unsupported(&format!("redefining {name}")).report(database))
+        })?
+    }
+}
+
+unsafe fn record_hook(database: Database, name: &'static str, callback: Opaque) -> Option<Opaque> {
+    // SAFETY: `database` is null or open.
+    unsafe {
+        with_tenant(database, |tenant| match callback.is_null() {
+            true => tenant.connection.hook_names.remove(name),
+            false => tenant.connection.hook_names.insert(name),
+        })
+    };
+    None
+}
+
+unsafe fn refuse_callback(database: Database, feature: &str, callback: Opaque) -> Option<c_int> {
+    // SAFETY: `database` is null or open.
+    unsafe {
+        with_tenant(database, |_| match callback.is_null() {
+            true => ffi::SQLITE_OK,
+            false => Error::unsupported(feature).report(database),
+        })
+    }
+}
+
+/// Stores `value` in `output` unless that is null.
+unsafe fn refuse_feature<T>(
+    database: Database,
+    feature: &str,
+    output: *mut T,
+    value: T,
+) -> Option<c_int> {
+    // SAFETY: `database` is null or open, and `output` null or writable.
+    unsafe {
+        let code = with_tenant(database, |_| Error::unsupported(feature).report(database))?;
+        if !output.is_null() {
+            output.write(value);
+        }
+        Some(code)
+    }
+}
+
+unsafe fn refuse_with_message(
+    database: Database,
+    feature: &str,
+    message: *mut Text,
+) -> Option<c_int> {
+    // SAFETY: `database` is null or open, and `message` null or writable.
+    unsafe {
+        let code = refuse_feature(database, feature, ptr::null_mut(), ())?;
+        if let Some(message) = message.as_mut() {
+            *message = ffi::sqlite3_mprintf(c"%s".as_ptr(), ffi::sqlite3_errmsg(database));
+        }
+        Some(code)
+    }
+}

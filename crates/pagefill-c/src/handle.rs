@@ -1,0 +1,254 @@
+//! Attaches a tenant's connection and statements to the handle that the program has.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::{ptr, slice};
+
+use libsqlite3_sys as ffi;
+use pagefill_hrana::lexer::parse_statements;
+
+use crate::connection::Connection;
+use crate::error::{Error, Result};
+use crate::location::Location;
+use crate::statement::Statement;
+
+const CLIENT_DATA_KEY: &CStr = c"pagefill";
+
+pub struct Tenant {
+    pub database: *mut ffi::sqlite3,
+    pub connection: Connection,
+    pub statements: HashMap<*mut ffi::sqlite3_stmt, Statement>,
+    /// Holds the statements of `Rows`, which `sqlite3_next_stmt` must not list.
+    row_database: *mut ffi::sqlite3,
+    /// Whether `sqlite3_close_v2` waits for the last statement.
+    pub is_closing: bool,
+}
+
+/// Runs `operation` under the mutex of `database`. Returns `None` for a local database, and for the
+/// calls that `operation` itself makes on the handle.
+pub unsafe fn with_tenant<T>(
+    database: *mut ffi::sqlite3,
+    operation: impl FnOnce(&mut Tenant) -> T,
+) -> Option<T> {
+    if database.is_null() {
+        return None;
+    }
+    // SAFETY: only `open_tenant` sets this key, and the mutex serializes access to its value.
+    unsafe {
+        let data = ffi::sqlite3_get_clientdata(database, CLIENT_DATA_KEY.as_ptr());
+        let tenant = data.cast::<RefCell<Tenant>>().as_ref()?;
+        let mutex = ffi::sqlite3_db_mutex(database);
+        ffi::sqlite3_mutex_enter(mutex);
+        let output = (tenant.try_borrow_mut().ok()).map(|mut tenant| operation(&mut tenant));
+        ffi::sqlite3_mutex_leave(mutex);
+        output
+    }
+}
+
+/// Like [`with_tenant`], for a statement.
+pub unsafe fn with_statement<T>(
+    handle: *mut ffi::sqlite3_stmt,
+    operation: impl FnOnce(&mut Statement, &mut Connection) -> T,
+) -> Option<T> {
+    // SAFETY: `handle` is null or a statement, whose database is open.
+    unsafe {
+        with_tenant(ffi::sqlite3_db_handle(handle), |tenant| {
+            let statement = tenant.statements.get_mut(&handle)?;
+            Some(operation(statement, &mut tenant.connection))
+        })?
+    }
+}
+
+/// Returns `code` for a success, and records either outcome for `sqlite3_errcode`.
+pub unsafe fn report_result(database: *mut ffi::sqlite3, result: Result<c_int>) -> c_int {
+    // SAFETY: `database` is open.
+    unsafe {
+        match result {
+            Ok(code) => {
+                ffi::sqlite3_set_errmsg(database, code, ptr::null());
+                code
+            }
+            Err(error) => error.report(database),
+        }
+    }
+}
+
+/// Stops SQLite's own callers of `sqlite3_prepare`, such as extensions, from using the empty database.
+unsafe extern "C" fn deny_local_access(
+    database: *mut c_void,
+    _: c_int,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+) -> c_int {
+    // SAFETY: SQLite passes the handle with which this was registered.
+    match unsafe { with_tenant(database.cast(), |_| ()) } {
+        Some(()) => ffi::SQLITE_DENY,
+        None => ffi::SQLITE_OK,
+    }
+}
+
+unsafe extern "C" fn drop_tenant(data: *mut c_void) {
+    // SAFETY: `data` is the box of `open_tenant`. SQLite closes no handle that has statements
+    // unless `sqlite3_close_v2` is called, which waits for them.
+    unsafe {
+        let tenant = Box::from_raw(data.cast::<RefCell<Tenant>>());
+        ffi::sqlite3_close(tenant.borrow().row_database);
+    }
+}
+
+unsafe fn open_memory_database(output: *mut *mut ffi::sqlite3, flags: c_int) -> Result<()> {
+    let flags = flags | ffi::SQLITE_OPEN_READWRITE;
+    // SAFETY: `output` is writable, and `from_database` accepts the handle of a failed open.
+    unsafe {
+        match ffi::sqlite3_open_v2(c":memory:".as_ptr(), output, flags, ptr::null()) {
+            ffi::SQLITE_OK => Ok(()),
+            _ => Err(Error::from_database(*output)),
+        }
+    }
+}
+
+/// Returns `None` if `name` is a local database. Like SQLite, it does not read the database yet.
+pub unsafe fn open_tenant(
+    name: &[u8],
+    output: *mut *mut ffi::sqlite3,
+    flags: c_int,
+) -> Option<c_int> {
+    let location = Location::find(name)?;
+    let handle_flags = flags & ffi::SQLITE_OPEN_EXRESCODE | ffi::SQLITE_OPEN_FULLMUTEX;
+    // SAFETY: `output` is writable, and the handle owns the tenant until it is closed.
+    unsafe {
+        if open_memory_database(output, handle_flags).is_err() {
+            return Some(ffi::sqlite3_errcode(*output));
+        }
+        let database = *output;
+        let create_tenant = || {
+            let mut location = location?;
+            location.is_read_only |= flags & ffi::SQLITE_OPEN_READONLY != 0;
+            let (connection, mut row_database) =
+                (Connection::open(database, location)?, ptr::null_mut());
+            open_memory_database(&mut row_database, ffi::SQLITE_OPEN_FULLMUTEX)?;
+            Ok(Box::new(RefCell::new(Tenant {
+                database,
+                connection,
+                statements: HashMap::new(),
+                row_database,
+                is_closing: false,
+            })))
+        };
+        let result: Result<_> = create_tenant();
+        // A program that ignores a failure must not write to the empty database.
+        let authorizer = if result.is_ok() {
+            deny_local_access
+        } else {
+            deny_all_access
+        };
+        ffi::sqlite3_set_authorizer(database, Some(authorizer), database.cast());
+        let result = result.map(|tenant| {
+            let (key, data) = (CLIENT_DATA_KEY.as_ptr(), Box::into_raw(tenant).cast());
+            ffi::sqlite3_set_clientdata(database, key, data, Some(drop_tenant))
+        });
+        Some(report_result(database, result))
+    }
+}
+
+unsafe extern "C" fn deny_all_access(
+    _: *mut c_void,
+    _: c_int,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+) -> c_int {
+    ffi::SQLITE_DENY
+}
+
+/// Returns the text that ends at its terminator, or after `length` bytes unless that is negative.
+pub unsafe fn read_sql<'a>(sql: *const c_char, length: c_int) -> Result<&'a str> {
+    if sql.is_null() {
+        return Ok("");
+    }
+    // SAFETY: `strnlen` stops at either end.
+    let bytes = unsafe {
+        let max_length = usize::try_from(length).unwrap_or(isize::MAX as usize);
+        slice::from_raw_parts(sql.cast(), libc::strnlen(sql, max_length))
+    };
+    str::from_utf8(bytes)
+        .map_err(|error| Error::new(ffi::SQLITE_ERROR, format!("the SQL is not UTF-8: {error}")))
+}
+
+impl Tenant {
+    /// Prepares the first statement of `sql`. Returns its handle, which is null if there is none,
+    /// and the offset of the rest.
+    pub fn prepare_statement(&mut self, sql: &str) -> Result<(*mut ffi::sqlite3_stmt, usize)> {
+        let Some(parsed) = parse_statements(sql).next() else {
+            return Ok((ptr::null_mut(), sql.len()));
+        };
+        let start = parsed.sql.as_ptr().addr() - sql.as_ptr().addr();
+        let end = sql.len().min(start + parsed.sql.len() + ";".len());
+        let description = self.connection.describe_statement(&parsed)?;
+        // SAFETY: both databases are open until the tenant is dropped.
+        let statement =
+            unsafe { Statement::new(self.database, self.row_database, &sql[..end], &description) }?;
+        let handle = statement.handle;
+        self.statements.insert(handle, statement);
+        Ok((handle, end))
+    }
+
+    pub unsafe fn prepare_utf8(
+        &mut self,
+        (sql, length): (*const c_char, c_int),
+        output: *mut *mut ffi::sqlite3_stmt,
+        tail: *mut *const c_char,
+    ) -> c_int {
+        // SAFETY: the pointers are those of `sqlite3_prepare`, and the offset is within `sql`.
+        unsafe {
+            let result = read_sql(sql, length).and_then(|text| self.prepare_statement(text));
+            self.report_prepared(result, sql, output, tail)
+        }
+    }
+
+    pub unsafe fn prepare_utf16(
+        &mut self,
+        (sql, byte_count): (*const u16, c_int),
+        output: *mut *mut ffi::sqlite3_stmt,
+        tail: *mut *const u16,
+    ) -> c_int {
+        // SAFETY: the pointers are those of `sqlite3_prepare16`, and the offset is within `sql`.
+        unsafe {
+            let text = decode_utf16(sql, byte_count);
+            let result = (self.prepare_statement(&text))
+                .map(|(handle, offset)| (handle, text[..offset].encode_utf16().count()));
+            self.report_prepared(result, sql, output, tail)
+        }
+    }
+
+    unsafe fn report_prepared<Unit>(
+        &self,
+        result: Result<(*mut ffi::sqlite3_stmt, usize)>,
+        sql: *const Unit,
+        output: *mut *mut ffi::sqlite3_stmt,
+        tail: *mut *const Unit,
+    ) -> c_int {
+        let (handle, offset) = *result.as_ref().unwrap_or(&(ptr::null_mut(), 0));
+        // SAFETY: `output` is writable, and so is `tail` unless it is null.
+        unsafe {
+            *output = handle;
+            if let Some(tail) = tail.as_mut() {
+                *tail = sql.add(offset);
+            }
+            report_result(self.database, result.map(|_| ffi::SQLITE_OK))
+        }
+    }
+}
+
+/// Like [`read_sql`], for UTF-16 in the machine's byte order.
+pub unsafe fn decode_utf16(text: *const u16, byte_count: c_int) -> String {
+    let max_length = usize::try_from(byte_count).unwrap_or(usize::MAX) / 2;
+    let indexes = 0..if text.is_null() { 0 } else { max_length };
+    // SAFETY: reading stops at either end.
+    let units = indexes.map(|index| unsafe { text.add(index).read_unaligned() });
+    String::from_utf16_lossy(&Vec::from_iter(units.take_while(|unit| *unit != 0)))
+}

@@ -1,0 +1,19 @@
+//! SQLite's C API on pagefill's tenants, and on local files.
+//!
+//! The library contains SQLite, which handles local files alone. A connection to a tenant is an
+//! empty in-memory database with a `Connection` attached, and each of its statements is a local one
+//! that only holds the parameters. So SQLite itself does the binding, type conversion, locking and
+//! error reporting, and `exports` intercepts only what depends on the database.
+//!
+//! Safety: every unsafe function here has the contract that SQLite documents for its arguments.
+
+mod connection;
+mod error;
+mod executor;
+mod exports;
+mod forward;
+mod handle;
+mod location;
+mod rows;
+mod script;
+mod statement;

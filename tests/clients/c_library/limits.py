@@ -1,0 +1,73 @@
+"""Checks what differs from a file, on the tenant whose URL with a query is the argument."""
+
+import os
+import sqlite3
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+URL = sys.argv.pop()
+
+
+class LimitTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.connection = sqlite3.connect(URL, isolation_level=None)
+        self.addCleanup(self.connection.close)
+        self.connection.executescript("CREATE TABLE IF NOT EXISTS t (a); DELETE FROM t")
+
+    def count_rows(self) -> int:
+        return int(self.connection.execute("SELECT count(*) FROM t").fetchone()[0])
+
+    def test_client_defined_function_fails_when_it_is_used(self) -> None:
+        self.connection.execute("SELECT upper('a')")
+        self.connection.create_function("upper", 1, str.lower)
+        self.assertEqual(self.count_rows(), 0)
+        for execute in (self.connection.execute, self.connection.executescript):
+            with self.assertRaisesRegex(sqlite3.OperationalError, "client-defined .* upper"):
+                execute("SELECT upper('a')")
+
+    def test_features_that_need_the_file_fail(self) -> None:
+        for operation in (
+            lambda: self.connection.backup(sqlite3.connect(":memory:")),
+            lambda: sqlite3.connect(":memory:").backup(self.connection),
+            lambda: self.connection.blobopen("t", "a", 1),
+            lambda: self.connection.deserialize(b"x"),
+            lambda: self.connection.create_collation("nocase", lambda left, right: 0),
+        ):
+            with self.assertRaisesRegex(sqlite3.OperationalError, "not available on a pagefill"):
+                operation()
+
+    def test_invalid_names_fail(self) -> None:
+        for name, expected_message in (
+            (f"{URL}&tokn=1", 'invalid URL parameter "tokn"'),
+            ("missing.pagefill", "cannot read"),
+            (f"{URL}&token=wrong", "AUTH_JWT_INVALID"),
+            (f"{URL}&mode=ro", "readonly"),
+        ):
+            with self.assertRaisesRegex(sqlite3.DatabaseError, expected_message):
+                sqlite3.connect(name).execute("DELETE FROM t")
+
+    def test_child_of_fork_leaves_the_transaction_open(self) -> None:
+        self.connection.executescript("BEGIN; INSERT INTO t VALUES (1)")
+        if (process_id := os.fork()) == 0:
+            exit_status = 1
+            try:
+                self.assertRaises(sqlite3.InterfaceError, self.connection.execute, "COMMIT")
+                self.connection.close()
+                exit_status = sqlite3.connect(URL).execute("SELECT count(*) FROM t").fetchone()[0]
+            finally:
+                os._exit(exit_status)
+        self.assertEqual(os.waitpid(process_id, 0)[1], 0)
+        self.connection.commit()
+        self.assertEqual(self.count_rows(), 1)
+
+    def test_threads_share_the_sockets(self) -> None:
+        def insert_row(value: int) -> None:
+            sqlite3.connect(URL, isolation_level=None).execute("INSERT INTO t VALUES (?)", [value])
+
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(insert_row, range(40)))
+        self.assertEqual(self.count_rows(), 40)
+
+
+unittest.main()
