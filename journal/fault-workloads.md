@@ -48,7 +48,7 @@ The harness passed on `2c31e40` without ever sending these. Each new check was s
 
 `copy` of `2c31e40` passed its short run: its bugs need a damaged source, a second copier or a kill at one request, and remain with their cases. The workloads also lack `import --follow`, token expiry and key rotation. WebSockets are in every run. `cargo test` has one run of the three commands under four faults, beside the other tests, and judges only the order of events.
 
-The first long runs, 4 clusters with 55 faults each, found [bug 241](bug-241-corrupt-listing-names-false-standby.md), which does not depend on the new requests. After its fix, 4 clusters with 60 faults each passed, with 85 complete rounds of `copy`, 344 cutovers, 318 undos and 59 revocations.
+The first long runs, 4 clusters with 55 faults each, found [bug 241](bugs/241-corrupt-listing-names-false-standby.md), which does not depend on the new requests. After its fix, 4 clusters with 60 faults each passed, with 85 complete rounds of `copy`, 344 cutovers, 318 undos and 59 revocations.
 
 ## Clocks, disks and power loss
 

@@ -64,7 +64,7 @@ Ten of the `cli` failures and six of the others are the two deterministic regres
 
 ## A witness that stalls at the owner's death
 
-`commit_in_doubt_holds_back_only_the_reads_that_depend_on_it` failed once at a load average of 70, and passed 31 other runs. A witness that does not promise within 100 ms is revoked. Since [bug 33](bug-33-unknown-outcome-lands-late.md)'s fix, a read then needs the successor's seal, and the test lets no log write through. On real processes, a witness paused for 60 ms let the read pass, and one paused for 200 ms gave the same error. The answer is now required in virtual time, by `lost_owners_commit_in_doubt_holds_back_only_the_reads_that_depend_on_it`, which fails if the owner allows no reads beside a commit in doubt. The test on real processes still refuses a wrong answer.
+`commit_in_doubt_holds_back_only_the_reads_that_depend_on_it` failed once at a load average of 70, and passed 31 other runs. A witness that does not promise within 100 ms is revoked. Since [bug 33](bugs/033-unknown-outcome-lands-late.md)'s fix, a read then needs the successor's seal, and the test lets no log write through. On real processes, a witness paused for 60 ms let the read pass, and one paused for 200 ms gave the same error. The answer is now required in virtual time, by `lost_owners_commit_in_doubt_holds_back_only_the_reads_that_depend_on_it`, which fails if the owner allows no reads beside a commit in doubt. The test on real processes still refuses a wrong answer.
 
 ## A partition rule that also dropped client connections
 

@@ -10,7 +10,7 @@ A request was sent again for five reasons, under six budgets: at once, at once f
 
 1. **An urgent request is sent twice at once while there is room:** at most 128 requests and 6 MiB in flight, no throttle or queue seen for 2 s, and, for 400 ms after a peer's failure, at most 16 KiB in flight for its tenant.
 2. **A request without progress is sent again, and the earlier attempts go on.** The wait is the mean latency plus 2.5 deviations, or 3 s for background requests and unconditional writes. One budget of 32, with 4 more a second, pays for this. **A hedge that wins earns three.** Hedges win in a long tail and on dead connections, and lose in a queue, so the budget itself tells those apart.
-3. **A failed request is retried after at most about 300 ms, and keeps its permit.** While no request succeeds, a server sends 50 retries a second, and the first success releases the rest. Throttled tenants share a lower connection limit, and [queue for each retry](bug-203-throttled-tenants-delay-others.md) while it is reached.
+3. **A failed request is retried after at most about 300 ms, and keeps its permit.** While no request succeeds, a server sends 50 retries a second, and the first success releases the rest. Throttled tenants share a lower connection limit, and [queue for each retry](bugs/203-throttled-tenants-delay-others.md) while it is reached.
 4. **Background requests wait for 400 ms** when a server learns of a failure or opens a tenant from the bucket. Repeated yields take at most 2 s at once and half of the time.
 
 ## First requests of a lost rack

@@ -27,7 +27,7 @@ The first version let any creation supersede a pending tenant, as before. An app
 | One transaction on the source adds refusing triggers and a marker; the import activates when the marker arrives | Built first. It needs no channel, survives a restart, and works for many tenants |
 | The same, and the marker holds a checksum of all pages | Chosen, after the failure below |
 
-SQLite has a total write fence, the write version in the file header, but SQL can neither set nor undo it. Triggers were used instead at first; see [bug 24](bug-24-cutover-source-accepts-writes.md).
+SQLite has a total write fence, the write version in the file header, but SQL can neither set nor undo it. Triggers were used instead at first; see [bug 24](bugs/024-cutover-source-accepts-writes.md).
 
 ## The marker alone lost writes
 

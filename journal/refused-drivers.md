@@ -4,7 +4,7 @@
 
 At `0fdca77`, 13 of the 24 open losses, wrong answers and regressions were inside five third-party drivers: the Python, Rust
 and Node.js `libsql` packages, `@tursodatabase/serverless` and `django-libsql-backend`. In most of them the request that loses
-data equals, byte for byte, one of a correct program ([bug 133](bug-133-rust-statement-survives-rollback.md)). The server had
+data equals, byte for byte, one of a correct program ([bug 133](bugs/133-rust-statement-survives-rollback.md)). The server had
 grown a guard for each case that it could see. Guards guessed the client from the shape of a request, and interfered: `BEGIN;`
 meant Knex, that also matched Python, and so the server removed Python's semicolons.
 
@@ -35,7 +35,7 @@ I first left the lone `sequence` of versions before 1.2 served, expecting only `
 Limits: a program of its own that encodes exactly as the serverless driver is refused, and the error says how to avoid that. Behind a proxy that removes
 `User-Agent`, only the Django driver's buffered batches are refused: refusing its encoding without that header also refused plain
 `http.client` programs, three of our cases among them. It would also not exclude
-[bug 105](bug-105-django-lost-commit.md), which needs only a server that dies during a commit, refused or not. What excludes
+[bug 105](bugs/105-django-lost-commit.md), which needs only a server that dies during a commit, refused or not. What excludes
 that in practice is that no transaction of the driver succeeds, so neither do `migrate` and `delete()`. That driver's `ws://` mode is another
 client, with real transactions, and is served.
 

@@ -5,10 +5,10 @@ A change of the product can change what a seed does.
 
 | Check | Now | Result |
 |---|---|---|
-| Disk losses during a rebuild | The simulation's `group-rebuild` loses one or two members' disks under writes, and two more 7 s after their return. The fault harness has `wipe-members-in-turn` | Found [bug 163](bug-163-idle-group-keeps-restarted-members.md); 2,000 seeds now pass. Before that fix, with the last losses 0 to 10 s after the return, 32 of 150 left a tenant unavailable, so the promise keeps "before the group is replaced" |
+| Disk losses during a rebuild | The simulation's `group-rebuild` loses one or two members' disks under writes, and two more 7 s after their return. The fault harness has `wipe-members-in-turn` | Found [bug 163](bugs/163-idle-group-keeps-restarted-members.md); 2,000 seeds now pass. Before that fix, with the last losses 0 to 10 s after the return, 32 of 150 left a tenant unavailable, so the promise keeps "before the group is replaced" |
 | Default `--takeover-timeout` | Every test in `tests/clients` has it | No failure from a takeover was seen, at load averages up to 38. The tests of usage, the status page and paused fills keep 3 s |
-| Retry storms | At most 150 store requests for each open, and one burst in `cargo test` | 14 seeds of `open-burst` pass with up to 143. Some seeds exceeded it: [bug 184](bug-184-throttled-retries-in-a-burst-of-opens.md). The real-process burst in `cargo test` still skips its restarts |
-| Recovery times | 11 s after any faults, 2.7 s after lost servers, and 5.7, 10.7 or 11 s with one server cut off from the store. Cutoffs with descheduled threads keep 30 s. `pagefill-faults run` allows 11 s and 5.7 s | Found [bug 143](bug-143-successor-names-two-lost-peers.md). 300 seeds of `store-cutoff` pass. Real processes recovered in at most 4.2 s |
+| Retry storms | At most 150 store requests for each open, and one burst in `cargo test` | 14 seeds of `open-burst` pass with up to 143. Some seeds exceeded it: [bug 184](bugs/184-throttled-retries-in-a-burst-of-opens.md). The real-process burst in `cargo test` still skips its restarts |
+| Recovery times | 11 s after any faults, 2.7 s after lost servers, and 5.7, 10.7 or 11 s with one server cut off from the store. Cutoffs with descheduled threads keep 30 s. `pagefill-faults run` allows 11 s and 5.7 s | Found [bug 143](bugs/143-successor-names-two-lost-peers.md). 300 seeds of `store-cutoff` pass. Real processes recovered in at most 4.2 s |
 | Unexplained errors | The simulation fails on an error of a request or command unless a fault that can cause it was active within 11 s. The fault harness always fails on `INTERNAL` and unlisted errors, and in its long form on errors between faults | None in 1,200 seeds. One of three real clusters had five, on a busy machine; the three that were printed were `STREAM_EXPIRED` |
 | Model-check scenarios | All are back in `search` | At `replicated` no violation in `failover-read-lease` (6,144,583 states), `outsider-owner-read` (8,932,471) and `two-candidates` (11,964,305). Neither `revocation` finished in 30 minutes on one thread |
 | Repetition until a pass | `accept-data-loss` has one attempt. A late commit excuses only a difference between the audited files | Passes. The black-box tests [set their state up once](#setups-that-were-repeated) |
@@ -21,10 +21,10 @@ In 2,500 later seeds, four failed:
 
 | Failure | Cause |
 |---|---|
-| `accept-data-loss` failed | [Bug 183](bug-183-idle-closure-ends-accept-data-loss.md) |
+| `accept-data-loss` failed | [Bug 183](bugs/183-idle-closure-ends-accept-data-loss.md) |
 | The audit's own read of a tenant without any log counted as an unexplained error | The checker was wrong: that error lasts until an operator acts. It is now accepted there, and only there |
-| An owner that could not write kept its tenant for 11.4 s, where 11 s are allowed | [Bug 197](bug-197-slow-handover-without-store-writes.md) |
-| Idle servers sent 5 store requests a second, where 4 are allowed | [Bug 198](bug-198-fork-source-swept-for-ever.md) |
+| An owner that could not write kept its tenant for 11.4 s, where 11 s are allowed | [Bug 197](bugs/197-slow-handover-without-store-writes.md) |
+| Idle servers sent 5 store requests a second, where 4 are allowed | [Bug 198](bugs/198-fork-source-swept-for-ever.md) |
 
 ## Setups that were repeated
 
@@ -82,12 +82,12 @@ A model that had not written these changes compared each with its earlier versio
 |---|---|---|
 | Bug 132's test allows three servers to end (`adcbe42`) | It still requires an exact count, and a new test requires success after two. The case was never edited. The product's bound is weaker by one server, which bug 132 records | The changelog still had the old bound, and is corrected |
 | The test of a slow 0.1.0 server accepts either message (`4f15659`) | The refusal, the kept record and the absent cluster objects were still checked, but not that the error names the server. Which message comes depends on 1 s of timing | Each accepted message must name the server |
-| The sleep in `follower_ignores_a_cutover_that_precedes_it` (`4f15659`) | It hid a cutover within one upload delay of the follower's start | `imports_reject_each_undone_cutover_whatever_the_clocks_say` has that round without a sleep. The sleep remains for an undo without a record, where [bug 22](bug-22-follow-activates-undone-cutover.md) is open |
+| The sleep in `follower_ignores_a_cutover_that_precedes_it` (`4f15659`) | It hid a cutover within one upload delay of the follower's start | `imports_reject_each_undone_cutover_whatever_the_clocks_say` has that round without a sleep. The sleep remains for an undo without a record, where [bug 22](bugs/022-follow-activates-undone-cutover.md) is open |
 | `drain_ignores_unread_wal.py` (`4e2adf8`) | Only `--unmounted --control` changed, which had kept its trigger | None |
 | The simulation allows `CURSOR_FAILED` (`c170ce5`) | Only for a large cursor within 11 s of a disk fault, and the history must show it as not applied. But `SQLITE_FULL` no longer needed a full disk | That condition is back. 300 seeds of `failing-disks` pass |
 | The simulation's store cutoff (`c170ce5`) | Stricter, except with descheduled threads. There one transaction in 30 s sufficed, where three were required, and a late one could pass by outlasting the fault | Each host needs three again, and all must end within 30 s |
 | `only_two_merges_that_use_the_disk_run_at_once` | Without the permit it fails, as all three merges end after 2 s | None |
-| The write of `FuncDef` in `string_functions/pattern.rs` | Sound. Both prefixes, the flags and the three wildcard bytes match SQLite 3.55.0. The callback runs only for the connection's own definition or a statement's copy, never for a shared built-in one | SQLite's own write of those flags could disagree with the function; see [bug 182](bug-182-like-pragma-after-rtree-write.md) |
+| The write of `FuncDef` in `string_functions/pattern.rs` | Sound. Both prefixes, the flags and the three wildcard bytes match SQLite 3.55.0. The callback runs only for the connection's own definition or a statement's copy, never for a shared built-in one | SQLite's own write of those flags could disagree with the function; see [bug 182](bugs/182-like-pragma-after-rtree-write.md) |
 | The cutover tests (`44c357b`) | A round with a fast clock needed a record in the store, and a second follower's fence was no longer checked | Both are back |
 | The expiry of a long read (`7fe4aaa`) | Expiry under memory pressure lost its test | `expired_reads.rs` has it |
 | Bug 33's case with `--unknown` (`757b619`) | It no longer reached `OUTCOME_UNKNOWN` | It does again, but also passes if the first read fails |
@@ -95,7 +95,7 @@ A model that had not written these changes compared each with its earlier versio
 | Bug 190's case (`c4cba4f`) | It lacks its finder's bound of 70 layers. One run reached 131 | None: without disk space, large merges still stop |
 | The simulation's `rebuild.rs` (`757b619`) | It waits 1 s for a whole group before its first loss. The checks for loss are unchanged | None |
 | `limits.rs` (`c7299e9`) | It checks the second rollback's result, and no longer the first's | None |
-| `replaced_owner_does_not_report_its_old_status` (`ba67008`) | As strict about an old status, and stricter in that a wrong `closed` now fails. It no longer requires an answer from the isolated server, which [bug 165](bug-165-stale-status.md) records | None |
+| `replaced_owner_does_not_report_its_old_status` (`ba67008`) | As strict about an old status, and stricter in that a wrong `closed` now fails. It no longer requires an answer from the isolated server, which [bug 165](bugs/165-stale-status.md) records | None |
 | `isolated_server_accepts_loss_of_live_group.py` (`ba67008`) | As strict: every server must still have all 20 rows. The command now ends at its status request. In one run the added call reached the server's own refusal, with 6 commits not yet in the bucket. On `2c31e40` that call alone lost rows in both of two runs | None |
 | `list_shows_a_tenant_as_unconfirmed_until_its_unreachable_owner_has_stopped` (`f23f20e`) | As strict: `closed` and any confirmed state still fail. In place of the error it requires `unconfirmed`, the last owner and no txid, and also another tenant's status. Its checks after the crash and their timeouts are unchanged | None |
 | `replaced_owner_does_not_list_its_old_status` (`f23f20e`) | The same faults, and the old state or txid still fails. The error had also excluded an old epoch and group, which were no longer checked | Both tests now require an empty epoch, standby, witness and page count |

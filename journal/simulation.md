@@ -114,7 +114,7 @@ answer, lost write or duplicate write appeared. Four seeds failed: one was bug 1
 | 3027d25 | `--first-seed 3000000 --count 100000`, as 20 runs of 5,000 | 3,694,699 | 3,768,857 | 0 |
 
 The second took 16 minutes with 18 to 30 jobs, and made 242,113 server stops and 340,942 file comparisons.
-The first had the fixes of two of the [three defects that a review found](promise-check.md#what-it-found-1), and passed with the third.
+The first had the fixes of two of the [three defects that a review found](promise-check.md#after-the-changes-for-speed), and passed with the third.
 No schedule is known to reach any of them: they take a full queue of 1,024 requests, or a partition of 15 minutes.
 
 ## Planted bugs

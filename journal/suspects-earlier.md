@@ -14,7 +14,7 @@ A model-run check on `e451a5a`. Runs used real processes on one busy machine, on
 | Slow recovery from asymmetric faults, and stalls that depose owners | The [restored checks](restored-checks.md) of recovery times and of the default takeover timeout | See there |
 
 One `wipe-owner-and-standby` once took 35.5 s, and kept no files. In a run of `b7658d8` with 175 of them, the longest timed recovery took
-6.9 s. [Bug 241](bug-241-corrupt-listing-names-false-standby.md) showed after that fault too, but did not end by itself.
+6.9 s. [Bug 241](bugs/241-corrupt-listing-names-false-standby.md) showed after that fault too, but did not end by itself.
 
 Three suspected places are unchanged. By reading, each has a bound:
 
@@ -24,7 +24,7 @@ Three suspected places are unchanged. By reading, each has a bound:
 | A handover awaits its successor with the write lock | The successor gives up after 12 s without a seal, and a silent one fails the call |
 | A worker thread parses a response again to report discarded state | `--max-response-size` |
 
-Two live clusters that copy `nodes/` to each other, which the manual excludes, are [bug 264](bug-264-copied-node-records-join-clusters.md).
+Two live clusters that copy `nodes/` to each other, which the manual excludes, are [bug 264](bugs/264-copied-node-records-join-clusters.md).
 
 ## Overload and size
 
@@ -35,7 +35,7 @@ Real processes of `52ba01a`, once each, at load averages of up to 250 on 32 core
 | A uniformly slow store with few descriptors | The [earlier benchmark](store-overload.md#with-real-processes): 1.7 s more for 20 s, and the store's limit lowered to 1,800 | 360 of about 16,500 requests failed; those printed were the busiest tenant's reads, at the client's timeout of 15 s. Recovery took 16 s. No answer was wrong, and no server gave up its tenants |
 | | Only the servers limited to 1,800, from their start | The same, with 412 failures and 18 s |
 | | The store and the servers limited from their start | The same, with 979 failures and 6 s |
-| A burst of opens on too few cores | 8,000 first writes on five cores, and 2,500 on one | Real: [bug 260](bug-260-burst-of-opens-short-of-cpu.md) |
+| A burst of opens on too few cores | 8,000 first writes on five cores, and 2,500 on one | Real: [bug 260](bugs/260-burst-of-opens-short-of-cpu.md) |
 | A restore in place across 100,000 records | 101,000 commits. They left at most 18,861 between stored points, so all but the first point were removed from the manifest. The restore went through a server outside the group | It took 145 s, with the exact rows and a passing `integrity_check`. The owner peaked at 235 MiB. All 1,124 writes meanwhile succeeded, the slowest in 0.8 s |
 | | With 150 ms more for each store request | Stopped unfinished after 300 s. A repetition read a steady 300 records a second for 25 s, at which it needs 330 s |
 

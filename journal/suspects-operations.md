@@ -54,5 +54,5 @@ The README's known issues list both. Neither loses data or gives a wrong answer.
 
 | Suspicion | Result |
 |---|---|
-| A 307 on PUT fails | [Bug 259](bug-259-redirected-put-is-refused.md) |
+| A 307 on PUT fails | [Bug 259](bugs/259-redirected-put-is-refused.md) |
 | A tenant's writes do not maintain the page checksums of SQLite's checksum VFS | True in a run: that VFS fails to read the restored file until `PRAGMA checksum_verification = OFF; VACUUM`, after which it has every row |

@@ -45,6 +45,6 @@ A model-run analysis of `2c31e40` grouped its bugs by cause, and named other cod
 
 Tests have since reproduced all three.
 
-- A DELETE of `tenants/NAME` that arrives after the name was created again hides that tenant from `list` and `usage` until the next sweep. This part of [bug 28](bug-28-late-delete-unlists-tenant.md#the-lists) is open.
-- `copy` kept a record if the source lost it and filled its slot again between the copy's GET and PUT. [Bug 277](bug-277-copy-keeps-abandoned-record.md) fixed that.
-- A server's check that its reloaded keys cut off no peer asked the cached members. [Bug 278](bug-278-key-check-misses-new-server.md) fixed that. The check still passes if a peer does not answer.
+- A DELETE of `tenants/NAME` that arrives after the name was created again hides that tenant from `list` and `usage` until the next sweep. This part of [bug 28](bugs/028-late-delete-unlists-tenant.md#the-lists) is open.
+- `copy` kept a record if the source lost it and filled its slot again between the copy's GET and PUT. [Bug 277](bugs/277-copy-keeps-abandoned-record.md) fixed that.
+- A server's check that its reloaded keys cut off no peer asked the cached members. [Bug 278](bugs/278-key-check-misses-new-server.md) fixed that. The check still passes if a peer does not answer.

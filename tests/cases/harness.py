@@ -34,7 +34,7 @@ class Case:
     """One variant of a script. Each script lists its variants in `CASES`, which `run` reads without importing it."""
 
     bug: int | None = None
-    """The number in the name of `journal/bug-*.md`."""
+    """The number in the name of `journal/bugs/`."""
     flags: str = ""
     """The script's command-line arguments."""
     expected_failure: str | None = None

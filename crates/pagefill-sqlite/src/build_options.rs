@@ -26,7 +26,7 @@ pub fn check_compile_options() -> Result<(), MissingCompileOption> {
 /// Sets whether views and subqueries have a rowid, as in SQLite before 3.36 and in Debian's 3.40.1.
 ///
 /// Only the import's comparison of the two modes enables it. In a server it would change results: a
-/// `rowid` that means an outer table's or an alias would be NULL. See journal/bug-274-import-accepts-rowid-of-view.md.
+/// `rowid` that means an outer table's or an alias would be NULL. See journal/bugs/274-import-accepts-rowid-of-view.md.
 ///
 /// # Safety
 /// No other thread may call SQLite during this call.

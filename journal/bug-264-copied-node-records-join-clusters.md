@@ -1,26 +1,0 @@
-# Bug 264: records that are copied between two live clusters join them
-
-- **Found by:** a model-run check of suspects from earlier journal entries.
-- **Cases:** `tests/cases/backup/copied_node_records_join_clusters.py`.
-
-## Symptom
-
-Another tool copies a bucket, a server with the same key starts on the copy, and its record in `nodes/` is copied back. A `DELETE` that is sent to that server 12 s later removes the original's rows, in both of two runs. Without the copy back, it does not.
-
-## Cause
-
-A server [accepts a peer](bucket-identity.md) whose record is in its own bucket.
-
-## Fix
-
-Any proof that is stored in the bucket is copied with it, so the identity must come from the configuration. A server's record now carries its cluster name: `--cluster-name`, or a hash of its endpoint, bucket and prefix. A record with another name makes neither a member nor a verified sender.
-
-| Option | Verdict |
-|---|---|
-| The name in the peer handshake | Needs a new peer version, and members would still include servers that refuse every call |
-| **The name in the record** | Chosen. `0fdca77` ignores the trailing bytes, and its own records, which have no name, are accepted |
-| Adopting the name of a server that runs on this bucket | Needs no flag, but replication that also copies deletions passes that test, which is this bug again |
-
-One bucket behind several endpoints must not silently become two clusters. So a server that lists a record with another name runs the 4 s probe of the bucket, and refuses to start if that server answers it. It answers probes itself meanwhile; otherwise two servers that start together would both miss each other. The cost is 4 s at a start on a copy that still has the original's records.
-
-Two stores that have the same endpoint, such as `localhost` on different hosts, get the same default name.
