@@ -13,20 +13,22 @@ mod executor;
 mod expected_transaction;
 mod failure;
 mod foreign_keys;
+mod generated_rowids;
 mod intent;
 mod limits;
 mod pacing;
 mod profile;
-mod read_log;
 mod sandbox;
 mod schema_cache;
 mod session;
+mod statement_log;
 mod stored_sql;
 mod stream_effects;
 mod string_functions;
 mod table;
 mod temporary_file;
 mod transaction;
+mod verification;
 
 use pagefill_hrana::{lexer, pragma};
 
@@ -54,3 +56,4 @@ pub use session::Session;
 pub use stored_sql::StoredSql;
 pub use stream_effects::StreamEffects;
 pub use temporary_file::TemporaryFile;
+pub use verification::Verifier;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 /// Progress callbacks between two calls of [`Pacer::pace`], which is some tens of microseconds.
-const STEPS_PER_PACE: u64 = 8;
+pub(crate) const STEPS_PER_PACE: u64 = 8;
 
 /// Controls one request on a blocking thread.
 pub trait Pacer: Send + Sync {

@@ -12,7 +12,7 @@ use rusqlite::TransactionState as LockState;
 use crate::executor::{Executor, RowSink};
 use crate::lexer::{ParsedStatement, StatementKind, classify_statement, is_any_keyword};
 use crate::pragma::PragmaKind;
-use crate::read_log::{ReadLog, ResultHasher};
+use crate::statement_log::StatementLog;
 use crate::{Access, ClientProfile, HeapReserveScope};
 
 pub(crate) struct TransactionState {
@@ -27,8 +27,8 @@ pub(crate) struct TransactionState {
     abort_error: Option<Error>,
     /// Whether the cause was the client's own OR ROLLBACK, after which BEGIN serves as ROLLBACK does.
     accepts_begin: bool,
-    /// Present until a deferred transaction writes to the main database.
-    read_log: Option<ReadLog>,
+    /// Present while the transaction's statements may have to run again.
+    pub log: Option<StatementLog>,
 }
 
 impl Default for TransactionState {
@@ -40,7 +40,7 @@ impl Default for TransactionState {
             accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,
-            read_log: None,
+            log: None,
         }
     }
 }
@@ -49,6 +49,10 @@ pub(crate) struct RequestState {
     started_at: Instant,
     /// The error of the writes that follow a failed BEGIN, sent before the client could see it fail.
     begin_error: Option<Error>,
+    /// Whether the request ends by closing its stream, so that no transaction outlasts it.
+    pub closes_stream: bool,
+    /// Whether it has run a statement that is not in the log of the open transaction.
+    pub has_unlogged_statement: bool,
 }
 
 impl Default for RequestState {
@@ -56,12 +60,14 @@ impl Default for RequestState {
         Self {
             started_at: Instant::now(),
             begin_error: None,
+            closes_stream: false,
+            has_unlogged_statement: false,
         }
     }
 }
 
-/// Returns whether `kind` is a setting under which a statement of `read_log` could have another result.
-fn may_change_earlier_reads(kind: StatementKind, read_log: &ReadLog) -> bool {
+/// Returns whether `kind` is a setting under which a statement of `log` could have another result.
+fn may_change_earlier_reads(kind: StatementKind, log: &StatementLog) -> bool {
     let is_setting = |kind: StatementKind| {
         matches!(
             kind,
@@ -73,10 +79,7 @@ fn may_change_earlier_reads(kind: StatementKind, read_log: &ReadLog) -> bool {
     };
     // A rollback resets the first, and the second cannot change inside a transaction.
     let is_exempt = |name| is_any_keyword(name, &["defer_foreign_keys", "foreign_keys"]);
-    let mut logged_kinds = read_log
-        .reads
-        .iter()
-        .map(|read| classify_statement(&read.sql));
+    let mut logged_kinds = (log.statements.iter()).map(|logged| classify_statement(&logged.sql));
     is_setting(kind)
         && !matches!(kind, StatementKind::Pragma { name, .. } if is_exempt(name))
         && logged_kinds
@@ -113,21 +116,20 @@ impl Executor {
             self.check_request(kind)?;
             let is_deferred = matches!(kind, StatementKind::Begin | StatementKind::Savepoint);
             let defers_foreign_keys = is_deferred && self.has_pending_deferral()?;
-            let create_read_log = || {
-                let counters = self.get_counters();
-                ReadLog::new(counters, defers_foreign_keys)
-            };
+            let needs_log = self.access == Access::ReadWrite
+                && (is_deferred
+                    || (kind == StatementKind::BeginWrite && !self.request.closes_stream));
             self.transaction = TransactionState {
                 has_begin: kind.is_begin(),
-                read_log: (is_deferred && self.access == Access::ReadWrite).then(create_read_log),
+                log: needs_log.then(|| StatementLog::new(self.get_counters(), defers_foreign_keys)),
                 ..TransactionState::default()
             };
         }
-        let result =
-            self.run_in_transaction(|executor| match executor.transaction.read_log.take() {
-                Some(read_log) => executor.run_with_read_log(read_log, statement, stmt, sink),
-                None => executor.execute_statement(statement, stmt, sink),
-            });
+        let result = self.run_in_transaction(|executor| match executor.transaction.log.take() {
+            Some(log) => executor.run_with_log(log, statement, stmt, sink),
+            None => executor.execute_statement(statement, stmt, sink),
+        });
+        self.request.has_unlogged_statement |= self.transaction.log.is_none();
         match &result {
             Ok(_) => self.transaction.is_read_only |= kind == StatementKind::BeginReadOnly,
             // A write fails like this after OR ROLLBACK, ON CONFLICT ROLLBACK or RAISE(ROLLBACK).
@@ -223,31 +225,31 @@ impl Executor {
         }
     }
 
-    /// Runs a statement of a deferred transaction that has not written. The first write moves the
-    /// transaction to the newest state, if that changes none of the results in `read_log`.
-    fn run_with_read_log(
+    /// Runs a statement, and adds it to `log`. A deferred transaction's first write moves it to the
+    /// newest state, if that changes none of the results in `log`.
+    fn run_with_log(
         &mut self,
-        read_log: ReadLog,
+        mut log: StatementLog,
         statement: ParsedStatement<'_>,
         stmt: &Stmt,
         mut sink: Option<&mut (dyn RowSink + '_)>,
     ) -> Result<Changes, Error> {
         let kind = statement.kind;
-        let first_step = self.sandbox.lock().progress.step_count;
-        let mut hasher = sink.as_deref_mut().map(ResultHasher::new);
-        let hashing_sink = hasher.as_mut().map(|hasher| hasher as &mut dyn RowSink);
-        let result = match self.execute_statement(statement, stmt, hashing_sink) {
-            Err(error) if self.is_snapshot_stale.take() => {
-                let counters = self.get_counters();
-                if let Err(cause) = self.repeat_reads(read_log, error) {
-                    self.set_counters(counters);
-                    self.roll_back_connection()?;
-                    return Err(cause);
-                }
-                return self.execute_statement(statement, stmt, sink);
+        let mut first_step = self.sandbox.lock().progress.step_count;
+        let mut result = self.execute_and_hash(statement, stmt, sink.as_deref_mut());
+        if let Err(conflict) = &result.outcome
+            && log.is_movable
+            && self.is_snapshot_stale.take()
+        {
+            let counters = self.get_counters();
+            if let Err(cause) = self.repeat_reads(&log, conflict.clone()) {
+                self.set_counters(counters);
+                self.roll_back_connection()?;
+                return Err(cause);
             }
-            result => result,
-        };
+            (log.is_movable, first_step) = (false, self.sandbox.lock().progress.step_count);
+            result = self.execute_and_hash(statement, stmt, sink);
+        }
         let has_written =
             |name| self.connection.transaction_state(Some(name)) == Ok(LockState::Write);
         // A rollback keeps a setting, under which a repeated write could store other rows.
@@ -260,40 +262,37 @@ impl Executor {
         );
         // `set_change_count` writes to `temp` too.
         let has_temporary_write = has_written("temp") && self.sandbox.lock().has_temporary_objects;
-        let is_repeatable = !(has_written("main")
-            || (is_setting && has_temporary_write)
-            || may_change_earlier_reads(kind, &read_log));
+        log.is_movable = log.is_movable
+            && !(has_written("main")
+                || (is_setting && has_temporary_write)
+                || may_change_earlier_reads(kind, &log));
+        log.is_verifiable &= !self.request.closes_stream;
         let step_count = self.sandbox.lock().progress.step_count - first_step;
-        self.transaction.read_log = match &result {
-            _ if !is_repeatable => None,
+        self.transaction.log = match &result.outcome {
+            _ if self.connection.is_autocommit() => None,
             // A lock timeout reveals nothing of the snapshot.
-            Err(error) if error.code == "SQLITE_BUSY" => Some(read_log),
-            _ => read_log.append(statement.sql, stmt, hasher.as_ref(), &result, step_count),
+            Err(error) if error.code == "SQLITE_BUSY" => {
+                self.request.has_unlogged_statement = true;
+                Some(log)
+            }
+            _ => log.append(statement, stmt, &result, step_count),
         };
-        result
+        result.outcome
     }
 
     /// Starts the transaction again, and returns `conflict` if a result differs. The failed write
     /// has taken the write lock for the rest of the request, so the new snapshot stays the newest.
-    fn repeat_reads(&mut self, read_log: ReadLog, conflict: Error) -> Result<(), Error> {
+    fn repeat_reads(&mut self, log: &StatementLog, conflict: Error) -> Result<(), Error> {
         self.roll_back_connection()?;
-        self.set_counters(read_log.counters);
-        if read_log.defers_foreign_keys {
+        self.set_counters(log.counters);
+        if log.defers_foreign_keys {
             self.restore_deferral()?;
         }
-        for read in read_log.reads {
-            let mut hasher = ResultHasher::default();
-            let sink = read.result_hash.map(|_| &mut hasher as &mut dyn RowSink);
-            let outcome = self.execute_statement(ParsedStatement::new(&read.sql), &read.stmt, sink);
-            let is_same = outcome == read.outcome
-                && (read.result_hash).is_none_or(|hash| hash == hasher.get_hash())
-                && !self.connection.is_autocommit();
-            if !is_same {
-                let read_error = outcome.err().filter(|error| error.code == "SQLITE_IOERR");
-                return Err(read_error.unwrap_or(conflict));
-            }
-        }
-        Ok(())
+        (log.statements.iter())
+            .try_for_each(|logged| self.repeat_statement(&logged.sql, logged))
+            .map_err(|error| {
+                (error.filter(|error| error.code == "SQLITE_IOERR")).unwrap_or(conflict)
+            })
     }
 
     /// Rolls back a transaction that is older than transaction-timeout, which releases its locks.
@@ -312,6 +311,7 @@ impl Executor {
 
     /// Ends the client's transaction, if there is one.
     pub fn roll_back(&mut self) -> rusqlite::Result<()> {
+        self.request.has_unlogged_statement = true;
         self.roll_back_connection()?;
         self.transaction = TransactionState::default();
         Ok(())

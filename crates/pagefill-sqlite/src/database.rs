@@ -26,6 +26,7 @@ use crate::{
     miss::MissResolver,
     run_ahead::RunAhead,
     spill::SpillCounter,
+    verification::VerifierConnection,
     vfs::open_connection,
 };
 
@@ -55,6 +56,10 @@ pub trait WriteAdmission: Send + Sync {
     fn admit_write(&self, stage: WriteStage) -> Result<(), FileError>;
     /// Returns the size past which the database may not grow. It can change during a request.
     fn get_size_quota(&self) -> Option<u64>;
+    /// Returns the last commit that is known to be durable. Without one, no transaction is verified.
+    fn get_durable_txid(&self) -> Option<Txid> {
+        None
+    }
     /// Submits the commits of a request that is losing the write lock, and refuses its later writes.
     /// Its [`Execution`] omits them. It is not called on the request's thread.
     fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>);
@@ -170,6 +175,7 @@ pub struct Database {
     /// The `LiveFile::pre_commit_snapshot` of the request that holds the write lock.
     published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
     idle_connections: Mutex<Vec<Connection>>,
+    pub(crate) idle_verifiers: Mutex<Vec<VerifierConnection>>,
     /// Whether a connection was opened since the idle ones were last dropped.
     has_connection: AtomicBool,
 }
@@ -178,7 +184,9 @@ pub struct Connection {
     /// Boxed, because futures hold connections and move them.
     pub session: Box<Session>,
     inline_budget: Option<Duration>,
-    file: Arc<Mutex<LiveFile>>,
+    pub(crate) file: Arc<Mutex<LiveFile>>,
+    /// Has repeated the open transaction so far. Only the holder of the write lock keeps one between requests.
+    pub(crate) verifier: Option<Box<VerifierConnection>>,
 }
 
 /// The outcome of a request, none of which may be revealed before `dependency_txid` is durable.
@@ -188,7 +196,8 @@ pub struct Execution {
     pub changes: Vec<Arc<Change>>,
     pub write_guard: Option<WriteGuard>,
     /// The newest commit that changed anything the request or its open transaction used. Where
-    /// that commit is already in the bucket, this may be any txid that is.
+    /// that commit is already in the bucket, this may be any txid that is. It is zero if a
+    /// transaction stays open, and all of its results are the same on a durable state.
     pub dependency_txid: Txid,
     /// The volume or its owner changed under the request, so its results are not to be used.
     pub is_expired: bool,
@@ -210,6 +219,7 @@ impl Database {
             run_ahead,
             published_snapshot: Arc::default(),
             idle_connections: Mutex::default(),
+            idle_verifiers: Mutex::default(),
             has_connection: AtomicBool::new(false),
         })
     }
@@ -270,6 +280,13 @@ impl Database {
             return Ok(connection);
         }
         self.has_connection.store(true, Relaxed);
+        self.create_connection(self.options.max_transaction_bytes)
+    }
+
+    pub(crate) fn create_connection(
+        &self,
+        max_transaction_bytes: u64,
+    ) -> Result<Connection, FileError> {
         let _scope = TenantScope::enter(self.volume.get_tenant());
         // A tenant over its share needs a connection to drop an object, or to get SQLITE_NOMEM.
         let _reserve = HeapReserveScope::enter(true);
@@ -278,7 +295,7 @@ impl Database {
         let file = Arc::new(Mutex::new(LiveFile::new(
             self.volume.clone(),
             misses,
-            self.options.max_transaction_bytes,
+            max_transaction_bytes,
             self.published_snapshot.clone(),
         )));
         let take_failure = {
@@ -304,6 +321,7 @@ impl Database {
                     session: session.into(),
                     inline_budget: None,
                     file,
+                    verifier: None,
                 })
             }
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
@@ -319,6 +337,7 @@ impl Database {
 
     /// Rolls back, and keeps the connection for another request if it holds nothing of this one.
     pub fn release_connection(&self, mut connection: Connection) {
+        self.release_verifier(connection.verifier.take());
         let is_reusable = connection.session.reset() && has_room_for_caches();
         let is_expired = {
             let mut file = connection.file.lock();
@@ -335,6 +354,7 @@ impl Database {
     pub fn drop_idle_connections(&self) {
         self.has_connection.store(false, Relaxed);
         std::mem::take(&mut *self.idle_connections.lock());
+        std::mem::take(&mut *self.idle_verifiers.lock());
         self.run_ahead.drop_idle_connections();
         self.predictor.forget_recent_statements();
     }
@@ -349,6 +369,7 @@ impl Database {
         write_access: Option<WriteAccess>,
         write_guard: Option<WriteGuard>,
     ) -> Execution {
+        let admission = (write_access.as_ref()).and_then(|access| access.admission.clone());
         {
             let mut file = connection.file.lock();
             file.misses.reset(Some(workload.clone()));
@@ -359,8 +380,14 @@ impl Database {
         let _scope = TenantScope::enter(self.volume.get_tenant());
         set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
         connection.session.set_profile(workload.profile);
-        let mut execute = || connection.session.execute(&workload.requests, access);
-        let (results, inline_abort) = match connection.inline_budget.take() {
+        let inline_budget = connection.inline_budget.take();
+        let mut execute = || {
+            let results = connection.session.execute(&workload.requests, access);
+            let dependency_txid =
+                self.find_dependency(connection, &workload.requests, admission.as_deref());
+            (results, dependency_txid)
+        };
+        let ((results, dependency_txid), inline_abort) = match inline_budget {
             Some(budget) => run_inline(budget, execute),
             None => (execute(), None),
         };
@@ -371,7 +398,6 @@ impl Database {
             // An open transaction would keep the write lock.
             connection.session.reset();
         }
-        let depends_on_allocation = connection.session.depends_on_allocation();
         let mut file = connection.file.lock();
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
         // Its admission may refer to the owner, which keeps the connections of open streams.
@@ -387,7 +413,7 @@ impl Database {
             } else {
                 file.write_guard.take()
             },
-            dependency_txid: file.dependency.finish_request(depends_on_allocation),
+            dependency_txid,
             is_expired: file.is_expired,
             is_discarded: matches!(lock_state, LockState::Aborted | LockState::Overtaken),
             inline_abort,

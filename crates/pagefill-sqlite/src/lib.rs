@@ -25,6 +25,7 @@ mod temporary_file;
 mod trace;
 mod transaction;
 mod tree_tracker;
+mod verification;
 mod vfs;
 
 pub use build_options::{check_compile_options, set_view_rowids_enabled};

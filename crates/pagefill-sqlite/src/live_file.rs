@@ -88,6 +88,8 @@ pub(crate) struct LiveFile {
     pre_commit_snapshot: Option<Arc<Snapshot>>,
     /// Shared by the database's connections.
     published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
+    /// The only state that a verifier's file reads. It writes there without the lock, and cannot commit.
+    pub fixed_snapshot: Option<Arc<Snapshot>>,
     pub dependency: Dependency,
     /// Whether SQLite may use the pages in its cache. Once false, it stays so until SQLite has been
     /// told to empty the cache, which a transaction that fails early never is.
@@ -146,6 +148,7 @@ impl LiveFile {
             change_page_count: 0,
             pre_commit_snapshot: None,
             published_snapshot,
+            fixed_snapshot: None,
             dependency: Dependency::default(),
             keeps_page_cache: false,
             cache_emptied_at: Instant::now(),
@@ -194,6 +197,9 @@ impl LiveFile {
     ///
     /// No client has seen those changes, so the result is the same as if they were committed later.
     fn begin_visible_snapshot(&self) -> Arc<Snapshot> {
+        if let Some(snapshot) = &self.fixed_snapshot {
+            return snapshot.clone();
+        }
         // In this order, since a writer publishes before it commits.
         let newest = self.volume.begin_snapshot();
         let published = self.published_snapshot.lock().upgrade();
@@ -367,6 +373,7 @@ impl DatabaseFile for LiveFile {
     }
 
     fn begin_write(&mut self) -> Result<(), FileError> {
+        self.is_writing |= self.fixed_snapshot.is_some();
         if !self.is_writing {
             self.acquire_write_lock(WriteStage::Begin)?;
         }

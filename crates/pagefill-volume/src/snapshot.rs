@@ -54,15 +54,29 @@ impl Volume {
     /// Returns the newest state, which includes commits that are not durable yet.
     pub fn begin_snapshot(self: &Arc<Self>) -> Snapshot {
         let state = self.state.read();
-        let (txid, page_count) = state.get_head();
+        self.register_snapshot(&state, state.get_head())
+    }
+
+    /// Returns the state at `durable_txid`, or the newest one in the bucket if that is later.
+    pub fn begin_durable_snapshot(self: &Arc<Self>, durable_txid: Txid) -> Snapshot {
+        let state = self.state.read();
+        let txid = durable_txid.max(state.get_durable_txid());
+        self.register_snapshot(&state, state.find_state(txid))
+    }
+
+    fn register_snapshot(
+        self: &Arc<Self>,
+        state: &State,
+        (txid, page_count): (Txid, u32),
+    ) -> Snapshot {
         *state.readers.lock().entry(txid).or_default() += 1;
         Snapshot {
             volume: self.clone(),
             txid,
             page_count,
             generation: state.generation,
-            header_txid: state.header_txid,
-            allocation_txid: state.allocation_txid,
+            header_txid: state.header_txid.min(txid),
+            allocation_txid: state.allocation_txid.min(txid),
             durable_txid: state.get_durable_txid(),
         }
     }

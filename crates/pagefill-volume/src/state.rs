@@ -131,6 +131,13 @@ impl State {
             .map_or(base, |change| (change.txid, change.page_count))
     }
 
+    /// Like `get_head`, for the newest state that is the base or is at or before `txid`.
+    pub fn find_state(&self, txid: Txid) -> (Txid, u32) {
+        let base = (self.base.mark.txid, self.base.stack.get_page_count());
+        (self.changes.iter().rfind(|change| change.txid <= txid))
+            .map_or(base, |change| (change.txid, change.page_count))
+    }
+
     pub fn get_durable_state(&self) -> &DurableState {
         (self.checkpoints.back()).map_or(&self.base, |target| &target.state)
     }

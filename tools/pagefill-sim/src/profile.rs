@@ -46,6 +46,8 @@ pub enum Profile {
     LostRouters,
     /// Clients hedge, repeat and settle their requests by idempotency keys, while servers are lost
     Keys,
+    /// Interactive transactions follow commits that a slow store and a lost owner may discard
+    Transactions,
     /// Hundreds of tenants open at once
     OpenBurst,
     /// The store is slow or throttles for every server, and no tenant may move
@@ -140,6 +142,16 @@ impl Profile {
                     Fault::Pause,
                     Fault::Isolation,
                     Fault::Maintenance,
+                ]
+            }
+            Self::Transactions => {
+                styles = vec![Style::Batch, Style::Interactive];
+                let store_fault = choose(&[StoreFault::SlowRequest, StoreFault::WritesDown]);
+                vec![
+                    Fault::Partition,
+                    Fault::Partition,
+                    Fault::Store(store_fault),
+                    kill,
                 ]
             }
             Self::PowerFailures => vec![Fault::PowerFailure, Fault::PowerFailure, kill],

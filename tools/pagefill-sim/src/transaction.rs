@@ -125,7 +125,7 @@ impl Transaction {
         statements
     }
 
-    /// `results` are those of the statements of `list_statements`.
+    /// `results` are those of at least the first two statements of `list_statements`.
     fn parse_observation(&self, results: &[Rows]) -> Observation {
         let parse_row = |row: &Vec<Value>| match &row[..] {
             [
@@ -146,17 +146,26 @@ impl Transaction {
         Observation {
             keys: self.keys.clone(),
             rows: results[1].iter().map(parse_row).collect(),
-            latest_write_id: self.reads_latest_write.then(parse_latest_write),
+            latest_write_id: (self.reads_latest_write && results.len() > 2)
+                .then(parse_latest_write),
         }
     }
 
-    pub async fn execute(&self, stream: &mut Stream<'_>) -> Result<Observation, Failure> {
+    /// Calls `record_early_read` with what an open transaction has shown its client, as it may still fail.
+    pub async fn execute(
+        &self,
+        stream: &mut Stream<'_>,
+        record_early_read: impl FnOnce(Observation),
+    ) -> Result<Observation, Failure> {
         let mut statements = self.list_statements();
         let results = match self.style {
             Style::Batch | Style::LargeBatch => stream.send_batch(statements, true).await?,
             Style::Interactive => {
                 let later_statements = statements.split_off(fastrand::usize(1..=statements.len()));
                 let mut results = stream.send_batch(statements, false).await?;
+                if results.len() > 1 {
+                    record_early_read(self.parse_observation(&results));
+                }
                 sleep(draw_duration(MAX_THINK_TIME)).await;
                 results.extend(stream.send_batch(later_statements, true).await?);
                 results

@@ -247,7 +247,15 @@ impl Tenant {
             outcome: Outcome::PENDING,
         });
         let started_at = get_time();
-        let result = transaction.execute(&mut stream).await;
+        let record_early_read = |observation| {
+            self.history.lock().push(Operation {
+                start,
+                end: advance_counter(),
+                write: None,
+                outcome: Outcome::Succeeded(observation),
+            });
+        };
+        let result = transaction.execute(&mut stream, record_early_read).await;
         let kind = match &result {
             Ok(_) => format!("{role} succeeded"),
             Err(Failure::KeyUnsettled(failure)) => {

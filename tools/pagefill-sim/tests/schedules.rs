@@ -89,6 +89,11 @@ fn hedged_and_late_copies_of_a_request_are_applied_once() {
     }
 }
 
+#[test]
+fn open_transactions_reveal_no_commit_that_is_lost() {
+    run_simulator(&["run", "--profile=transactions", "--count=60"]);
+}
+
 /// The clients of seed 745 continue for over `MAX_RECOVERY_TIME` after the last restart.
 #[test]
 fn loss_of_every_log_explains_errors_after_the_recovery_time() {

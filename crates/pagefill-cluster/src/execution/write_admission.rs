@@ -5,6 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use pagefill_format::Txid;
 use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
 use pagefill_volume::Change;
 
@@ -109,6 +110,10 @@ impl WriteAdmission for WriteChecks {
 
     fn get_size_quota(&self) -> Option<u64> {
         self.replica.log.lock_head().manifest.size_quota_bytes
+    }
+
+    fn get_durable_txid(&self) -> Option<Txid> {
+        Some(*self.owner.durable_txid.borrow())
     }
 
     fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {

@@ -94,6 +94,32 @@ async fn page_that_one_entry_changes_many_times_counts_once_toward_the_lag() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn interactive_transactions_wait_for_a_predecessor_only_if_they_read_its_rows() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 8).await;
+    cluster.set_put_delay(owner, PUT_LATENCY);
+    let run_transaction = async |rowid: u32| {
+        let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+        for sql in [
+            "BEGIN IMMEDIATE",
+            &format!("SELECT body FROM item WHERE rowid = {rowid}"),
+            &format!("UPDATE item SET body = body + 1 WHERE rowid = {rowid}"),
+            "INSERT INTO item (body) VALUES (0) RETURNING rowid",
+            "COMMIT",
+        ] {
+            stream.execute(&[sql]).await.unwrap();
+        }
+    };
+    for (rowids, expected_put_count) in [([1, 2, 3, 4, 5, 6, 7, 8], 1), ([1; 8], 8)] {
+        let started_at = Instant::now();
+        join_all(rowids.map(&run_transaction)).await;
+        let put_count = started_at.elapsed().div_duration_f64(PUT_LATENCY) as u32;
+        assert_eq!(put_count, expected_put_count, "{rowids:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn commits_stay_out_of_the_bucket_while_every_call_is_slow() {
     let cluster = Cluster::start(3, Durability::Replicated).await;
     let [owner, peers @ ..] = cluster.get_group(0).await;

@@ -32,6 +32,7 @@ impl Session {
         let is_last_end = requests.contains(&Close) && self.is_last_boundary_end(requests);
         let mut results: Vec<StreamResult> = Vec::with_capacity(requests.len());
         self.uncommitted_writes.clear();
+        self.executor.request.closes_stream = requests.last() == Some(&Close);
         let mut expected = ExpectedTransaction::new(self.is_in_transaction());
         for (index, request) in requests.iter().enumerate() {
             // A client that has sent COMMIT or ROLLBACK expects no more than their results say.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefill_hrana::{Col, Error, StreamRequest, Value};
 
 use super::Session;
-use crate::executor::{ResultRow, RowSink};
+use crate::executor::{Executor, ResultRow, RowSink};
 use crate::lexer::StatementKind;
 use crate::{Access, StoredSql};
 
@@ -32,6 +32,11 @@ impl RowSink for RowSample {
 }
 
 impl Session {
+    /// For a [`Verifier`](crate::Verifier), which runs statements without effect too.
+    pub(crate) fn get_executor(&mut self) -> &mut Executor {
+        &mut self.executor
+    }
+
     /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
     /// need. Ignores batch conditions and errors, skips every other kind of statement, and rolls
     /// back. The connection's page and schema caches keep what the VFS returned.

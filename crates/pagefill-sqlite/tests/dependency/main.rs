@@ -1,5 +1,7 @@
 //! A request depends on exactly the commits that it could tell were missing. None becomes durable here.
 
+mod verification;
+
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
@@ -28,6 +30,8 @@ const SCHEMA: &str = "
 struct Tenant {
     database: Arc<Database>,
     write_access: WriteAccess,
+    /// `expect` takes a dependency on one of this many commits for none.
+    durable_count: u64,
 }
 
 /// The results of a request, and its dependency as a number of commits since the import.
@@ -52,10 +56,18 @@ impl Tenant {
     }
 
     fn execute(&self, connection: &mut Connection, script: &str) -> Outcome {
+        self.execute_statements(connection, script.split(';'))
+    }
+
+    fn execute_statements<'a>(
+        &self,
+        connection: &mut Connection,
+        statements: impl IntoIterator<Item = &'a str>,
+    ) -> Outcome {
         let create_request = |sql| StreamRequest::Execute {
             stmt: Stmt::new(sql, Vec::new()),
         };
-        let requests: Vec<_> = script.split(';').map(create_request).collect();
+        let requests: Vec<_> = statements.into_iter().map(create_request).collect();
         let workload = Arc::new(Workload::new(
             requests,
             Default::default(),
@@ -78,7 +90,11 @@ impl Tenant {
     #[track_caller]
     fn expect(&self, connection: &mut Connection, script: &str, expected: (&str, u64)) {
         let outcome = self.execute(connection, script);
-        let actual = (outcome.get_code(), outcome.dependency);
+        let is_durable = outcome.dependency <= self.durable_count;
+        let actual = (
+            outcome.get_code(),
+            if is_durable { 0 } else { outcome.dependency },
+        );
         assert_eq!(actual, expected, "{script}: {outcome:?}");
     }
 }
@@ -109,6 +125,7 @@ async fn run_with_limits(limits: Limits, test: impl FnOnce(Tenant) + Send + 'sta
     };
     let tenant = Tenant {
         write_access: WriteAccess::new(&volume),
+        durable_count: 0,
         database: Database::new(volume.clone(), options),
     };
     run_blocking(move || test(tenant)).await;
@@ -682,6 +699,7 @@ async fn schema_change_is_invisible_until_its_request_ends() {
             }
         });
         let writer = Tenant {
+            durable_count: 0,
             database: tenant.database.clone(),
             write_access: tenant.write_access.with_admission(Arc::new(hook)),
         };
@@ -713,6 +731,7 @@ async fn no_read_depends_on_the_commits_of_a_running_request() {
             move || (sender.send(tenant.execute(&mut tenant.connect(), READS))).unwrap()
         });
         let writer = Tenant {
+            durable_count: 0,
             database: tenant.database.clone(),
             write_access: tenant.write_access.with_admission(Arc::new(hook)),
         };
