@@ -100,7 +100,7 @@ type Result<T> = std::result::Result<T, HranaError>;
 #[derive(Clone)]
 pub struct HranaClient {
     http: reqwest::Client,
-    server_url: String,
+    pub server_url: String,
     tokens: Arc<HashMap<String, String>>,
 }
 

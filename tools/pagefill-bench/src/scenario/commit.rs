@@ -3,19 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use pagefill_testkit::{HranaClient, StoreClient};
+use anyhow::{Result, ensure};
+use pagefill_testkit::{HranaClient, Statement, StoreClient};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::environment::{Environment, Options};
 use crate::operations::Servers;
+use crate::rack_loss::{ConnectionPool, Execute};
 use crate::report::{Report, StoreUsage};
 use crate::tenant::{RequestKind, Tenant};
 use crate::traffic::{Outcome, PlannedRequest, Sample, run_cold_requests};
 
 /// Requests per second of the reader and of the writer in the phase that runs both.
 const CONCURRENT_RATE: f64 = 100.0;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const CREATE_EVENTS: &str =
+    "CREATE TABLE order_events (id INTEGER PRIMARY KEY AUTOINCREMENT, ordinal INTEGER NOT NULL)";
+const INSERT_EVENT: &str = "INSERT INTO order_events (ordinal) VALUES (?) RETURNING id";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
@@ -32,6 +37,8 @@ enum Phase {
     OpenLoop,
     Interactive,
     ClosedLoop,
+    /// An ORM's transactions and then the closed loop, through `pagefill-client`.
+    ClientCore,
     Bill,
 }
 
@@ -84,6 +91,72 @@ async fn run_closed_loop(
             while Instant::now() < deadline {
                 let request = PlannedRequest::with_cold_key(Instant::now(), &tenant, kind);
                 samples.push(request.send(&servers).await);
+            }
+            samples
+        });
+    }
+    tasks.join_all().await.concat()
+}
+
+/// Updates an order in one statement or, after `begin`, as an ORM does: it reads the order, updates
+/// it, inserts a row and commits, with a request for each.
+async fn write_order(
+    tenant: &Tenant,
+    connection: &mut impl Execute,
+    begin: Option<&str>,
+    ordinal: u64,
+) -> Result<Outcome> {
+    let kind = begin.map_or(RequestKind::Write, |_| RequestKind::InteractiveWrite);
+    let request = tenant.build_request(kind, ordinal);
+    let mut execute = async |statement: Statement| {
+        anyhow::Ok(connection.execute_statements(&[statement]).await?.remove(0))
+    };
+    if let Some(begin) = begin {
+        execute(begin.into()).await?;
+    }
+    let mut results = Vec::new();
+    for statement in &request.statements {
+        results.push(execute(statement.clone()).await?);
+    }
+    if begin.is_some() {
+        let event = execute(Statement::new(INSERT_EVENT, [(ordinal as i64).into()])).await?;
+        ensure!(
+            event.rows.len() == 1,
+            "the INSERT returned {:?}",
+            event.rows
+        );
+        execute("COMMIT".into()).await?;
+    }
+    let result = tenant.check_results(&request, &results);
+    Ok(result.map_or_else(
+        |error| Outcome::Wrong(format!("{error:#}")),
+        |()| Outcome::Correct,
+    ))
+}
+
+/// Like `run_closed_loop`, for `write_order`. No two clients write the same order.
+async fn run_core_clients(
+    tenant: &Arc<Tenant>,
+    pool: &ConnectionPool,
+    begin: Option<&'static str>,
+    client_count: usize,
+    duration: Duration,
+) -> Vec<Sample> {
+    let deadline = Instant::now() + duration;
+    let mut tasks = JoinSet::new();
+    for client_index in 0..client_count {
+        let (tenant, mut connection) = (tenant.clone(), pool.take_connection());
+        tasks.spawn(async move {
+            let mut samples = Vec::new();
+            while Instant::now() < deadline {
+                let ordinal = (tenant.template.dataset).select_live_ordinal(fastrand::u64(..));
+                if ordinal as usize % client_count == client_index {
+                    let start = Instant::now();
+                    let result = write_order(&tenant, &mut connection, begin, ordinal).await;
+                    let outcome =
+                        result.unwrap_or_else(|error| Outcome::Error(format!("{error:#}")));
+                    samples.push(Sample::finish(start, outcome));
+                }
             }
             samples
         });
@@ -178,6 +251,26 @@ async fn run_phases(
         if is_enabled(phase) {
             let commits = run_closed_loop(&tenants[0], kind, client_count, duration, clients);
             let name = format!("{name}, {client_count} clients");
+            report.merge(measure_commits(&name, store, commits).await?);
+        }
+    }
+    if is_enabled(Phase::ClientCore) {
+        let urls = Vec::from_iter(clients.iter().map(|client| client.server_url.clone()));
+        let pool = ConnectionPool::new(&urls, &tenants[0].name, "unused", REQUEST_TIMEOUT)?;
+        (pool
+            .take_connection()
+            .execute_statements(&[CREATE_EVENTS.into()]))
+        .await?;
+        for (begin, client_count) in [
+            (Some("BEGIN"), options.interactive_clients),
+            (Some("BEGIN IMMEDIATE"), options.interactive_clients),
+            (None, options.clients),
+        ] {
+            let commits = run_core_clients(&tenants[0], &pool, begin, client_count, duration);
+            let name = format!(
+                "client core, {}, {client_count} clients",
+                begin.unwrap_or("commit")
+            );
             report.merge(measure_commits(&name, store, commits).await?);
         }
     }
