@@ -10,7 +10,7 @@ use pagefill_format::{
     BootPack, CpuQuota, FormatError, LayerId, Manifest, Position, StandbyCachePercent,
     StatementTimeout, TenantLifecycle, TenantName, compute_checksum, envelope::Envelope,
 };
-use pagefill_store::{ListEntry, Priority, Store, Version};
+use pagefill_store::{ListEntry, Priority, ReadOutcome, Store, Version};
 
 use crate::{Layer, StorageError};
 
@@ -64,6 +64,13 @@ pub async fn list_deleted_tenants(store: &Store) -> Result<Vec<TenantName>, Stor
         .iter()
         .filter_map(|entry| entry.key.strip_prefix(DELETED_PREFIX)?.parse().ok())
         .collect())
+}
+
+/// A manifest exactly as the bucket holds or has held it under `version`.
+#[derive(Clone)]
+pub(crate) struct StoredManifest {
+    pub manifest: Arc<Manifest>,
+    pub version: Version,
 }
 
 /// The part of the bucket that belongs to one tenant.
@@ -132,6 +139,28 @@ impl TenantBucket {
             .read_object(&self.format_key("manifest"), priority)
             .await?
             .map(|(manifest, _)| manifest))
+    }
+
+    /// Reads the manifest, which is not transferred if it is still `known`.
+    pub(crate) async fn read_changed_manifest(
+        &self,
+        known: Option<StoredManifest>,
+        priority: Priority,
+    ) -> Result<Option<StoredManifest>, StorageError> {
+        let key = self.format_key("manifest");
+        retry_corrupt_read(|| async {
+            let version = known.as_ref().map(|known| known.version.clone());
+            match self.store.get_if_changed(&key, version, priority).await? {
+                ReadOutcome::Changed(object) => Ok(Some(StoredManifest {
+                    manifest: (Manifest::decode(&object.bytes).map_err(report_corruption(&key))?)
+                        .into(),
+                    version: object.version,
+                })),
+                ReadOutcome::Unchanged => Ok(known.clone()),
+                ReadOutcome::Missing => Ok(None),
+            }
+        })
+        .await
     }
 
     /// Reads a manifest that other objects show to exist. A manifest is never deleted.
@@ -295,11 +324,22 @@ impl TenantBucket {
         check: impl Fn() -> F,
         change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
     ) -> Result<Manifest, StorageError> {
+        let (manifest, _) = self.replace_known_manifest(None, check, change).await?;
+        Ok(manifest)
+    }
+
+    /// Like `replace_manifest_if`, and does not download a manifest that is still `known`.
+    pub(crate) async fn replace_known_manifest<F: Future<Output = Result<(), StorageError>>>(
+        &self,
+        known: Option<StoredManifest>,
+        check: impl Fn() -> F,
+        change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
+    ) -> Result<(Manifest, Version), StorageError> {
         let key = self.format_key("manifest");
         loop {
-            let (current, version) = self
-                .read_object::<Manifest>(&key, Priority::Commit)
+            let (current, version) = (self.read_changed_manifest(known.clone(), Priority::Commit))
                 .await?
+                .map(|stored| (Arc::unwrap_or_clone(stored.manifest), stored.version))
                 .unzip();
             check().await?;
             let revision = current.as_ref().map_or(1, |manifest| manifest.revision + 1);
@@ -309,13 +349,12 @@ impl TenantBucket {
             };
             // No reader could open the tenant again if an invalid manifest were stored.
             manifest.validate()?;
-            if self
+            if let Some(version) = self
                 .store
                 .replace(&key, manifest.encode(), version.as_ref(), Priority::Commit)
                 .await?
-                .is_some()
             {
-                return Ok(manifest);
+                return Ok((manifest, version));
             }
         }
     }
@@ -325,12 +364,19 @@ impl TenantBucket {
         &self,
         change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
     ) -> Result<Manifest, StorageError> {
-        self.replace_manifest(|manifest| {
+        self.replace_manifest(self.require_manifest(change)).await
+    }
+
+    /// Converts `change` into an argument of `replace_manifest` that fails if there is no manifest.
+    pub(crate) fn require_manifest(
+        &self,
+        change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+    ) -> impl Fn(Option<Manifest>) -> Result<Manifest, StorageError> {
+        move |manifest| {
             let mut manifest =
                 manifest.ok_or_else(|| StorageError::TenantNotFound(self.tenant.clone()))?;
             change(&mut manifest).map(|()| manifest)
-        })
-        .await
+        }
     }
 
     pub(crate) fn report_superseded(&self) -> StorageError {

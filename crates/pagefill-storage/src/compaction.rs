@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use roaring::MultiOps;
 
 use crate::{
-    Layer, LayerStack, LeaseStart, LocalPages, Log, StorageError, TenantBucket,
+    Layer, LayerStack, LocalPages, Log, StorageError, TenantBucket,
     image::{Image, MAX_MEMORY_IMAGE_BYTES},
     retention::add_restore_point,
     task::to_unix_time_ms,
@@ -386,8 +386,7 @@ impl Compactor {
         new_layer: Option<Arc<Layer>>,
         change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
     ) -> Result<Manifest, StorageError> {
-        let sent_at = LeaseStart::now();
-        let manifest = self.log.bucket.update_manifest(|manifest| {
+        let update = self.log.update_manifest(new_layer, |manifest| {
             if manifest.writer_epoch > self.get_epoch()
                 || manifest.lifecycle != TenantLifecycle::Active
             {
@@ -396,11 +395,7 @@ impl Compactor {
             manifest.writer_epoch = self.get_epoch();
             change(manifest)
         });
-        let manifest = manifest.await?;
-        self.log
-            .adopt_manifest(manifest.clone(), sent_at, new_layer, Priority::Commit)
-            .await?;
-        Ok(manifest)
+        update.await
     }
 }
 

@@ -59,7 +59,8 @@ pub use layer::{BlockSource, BulkRead, Layer, SectionDownload, SubtreeExtent};
 pub use lease_clock::LeaseStart;
 pub use local_pages::LocalPages;
 pub use log::{
-    COLLECTION_GRACE, IdempotencyLookup, Log, LogHead, LogObserver, MEMBER_RECORD_PREFIX, Notice,
+    COLLECTION_GRACE, IdempotencyLookup, Log, LogCopy, LogHead, LogObserver, LogSummary,
+    MEMBER_RECORD_PREFIX, Notice,
 };
 pub use names::{list_all_names, repair_listings};
 pub use restore::{BackupReport, restore_database};

@@ -13,9 +13,11 @@ mod head;
 mod key_archives;
 mod lost_records;
 mod notice;
+mod peer_copy;
 mod recent_requests;
 
 use std::{
+    collections::VecDeque,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -23,9 +25,10 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream::FuturesOrdered};
 use pagefill_format::{
-    BootPack, Epoch, LogRecord, Manifest, Position, Seal, Slot, TenantLifecycle, envelope::Envelope,
+    BootPack, Epoch, LayerId, LogRecord, Manifest, Position, Seal, Slot, TenantLifecycle,
+    envelope::Envelope,
 };
-use pagefill_store::{CreateOutcome, Priority, ReadOutcome, Version};
+use pagefill_store::{CreateOutcome, Priority, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
@@ -33,10 +36,11 @@ use self::lost_records::LogListing;
 pub use self::{
     head::{IdempotencyLookup, LogHead},
     notice::{MEMBER_RECORD_PREFIX, Notice},
+    peer_copy::{LogCopy, LogSummary},
 };
 use crate::{
     Layer, LayerStack, LeaseStart, StorageError, TenantBucket,
-    bucket::{report_corruption, retry_corrupt_read},
+    bucket::{StoredManifest, report_corruption, retry_corrupt_read},
 };
 
 /// The least time between the commit of a manifest and the deletion of anything that it released.
@@ -58,10 +62,31 @@ pub trait LogObserver: Send + Sync {
 pub struct Log {
     pub bucket: TenantBucket,
     head: Mutex<LogHead>,
-    /// The version of a manifest that is no newer than the head's.
-    manifest_version: Mutex<Version>,
+    /// A manifest that is no newer than the head's.
+    stored_manifest: Mutex<StoredManifest>,
+    /// The applied records from the manifest's floor on. They share their pages with the head's layers.
+    tail_records: Mutex<VecDeque<(Position, LogRecord)>>,
     position: watch::Sender<Position>,
     observer: OnceLock<Weak<dyn LogObserver>>,
+}
+
+/// Returns `manifest` without its trailers, and as it is stored. That form shares its trailers with `stack`.
+fn separate_trailers(stored: StoredManifest, stack: &LayerStack) -> (Manifest, StoredManifest) {
+    let mut manifest = Arc::unwrap_or_clone(stored.manifest);
+    let mut trailers = std::mem::take(&mut manifest.trailers);
+    for (_, trailer) in &mut trailers {
+        if let Some(layer) = stack.layers.iter().find(|layer| layer.trailer == *trailer) {
+            *trailer = layer.trailer.clone();
+        }
+    }
+    let stored = StoredManifest {
+        manifest: Arc::new(Manifest {
+            trailers,
+            ..manifest.clone()
+        }),
+        version: stored.version,
+    };
+    (manifest, stored)
 }
 
 impl Log {
@@ -92,24 +117,33 @@ impl Log {
             read_manifest,
             bucket.read_object::<BootPack>(&boot_key, priority),
         );
-        let (mut manifest, manifest_version) = manifest?;
-        let mut trailers = std::mem::take(&mut manifest.trailers);
-        trailers.extend(
-            boot_pack
-                .ok()
-                .flatten()
-                .into_iter()
-                .flat_map(|(boot_pack, _)| boot_pack.trailers),
-        );
+        let (manifest, version) = manifest?;
+        let stored = StoredManifest {
+            manifest: manifest.into(),
+            version,
+        };
+        let trailers = (boot_pack.ok().flatten()).map_or(Vec::new(), |(pack, _)| pack.trailers);
+        Self::load(bucket, stored, manifest_read_at, trailers, priority).await
+    }
+
+    /// Opens the layers of `stored`. A trailer that neither it nor `other_trailers` holds is read from its layer.
+    async fn load(
+        bucket: &TenantBucket,
+        stored: StoredManifest,
+        manifest_read_at: LeaseStart,
+        other_trailers: Vec<(LayerId, Bytes)>,
+        priority: Priority,
+    ) -> Result<Self, StorageError> {
         let stack = LayerStack::load(
             bucket,
-            manifest.page_size,
-            &manifest.layers,
+            stored.manifest.page_size,
+            &stored.manifest.layers,
             &[],
-            &trailers,
+            &[stored.manifest.trailers.clone(), other_trailers].concat(),
             priority,
         )
         .await?;
+        let (manifest, stored) = separate_trailers(stored, &stack);
         let position = watch::Sender::new(manifest.state.position);
         let head = LogHead::new(
             manifest,
@@ -120,7 +154,8 @@ impl Log {
         Ok(Self {
             bucket: bucket.clone(),
             head: head.into(),
-            manifest_version: manifest_version.into(),
+            stored_manifest: stored.into(),
+            tail_records: Mutex::default(),
             position,
             observer: OnceLock::new(),
         })
@@ -237,65 +272,86 @@ impl Log {
         let now_ms = self.bucket.store.get_unix_time_ms();
         head.keys.add_record(&record, position, now_ms);
         head.remove_expired_idempotency_records(now_ms);
+        self.tail_records.lock().push_back((position, record));
         self.announce(&head);
         Ok(true)
     }
 
     /// Adopts the bucket's manifest. One that has not changed is not transferred again.
     pub async fn refresh_manifest(&self, priority: Priority) -> Result<(), StorageError> {
-        let (read_at, key) = (LeaseStart::now(), self.bucket.format_key("manifest"));
-        let read = || async {
-            let known_version = self.manifest_version.lock().clone();
-            match self
-                .bucket
-                .store
-                .get_if_changed(&key, Some(known_version), priority)
-                .await?
-            {
-                ReadOutcome::Changed(object) => {
-                    let manifest =
-                        Manifest::decode(&object.bytes).map_err(report_corruption(&key))?;
-                    Ok(Some((manifest, object.version)))
-                }
-                ReadOutcome::Unchanged => Ok(None),
-                ReadOutcome::Missing => {
-                    Err(StorageError::TenantNotFound(self.bucket.tenant.clone()))
-                }
-            }
-        };
-        if let Some((manifest, version)) = retry_corrupt_read(read).await? {
-            self.adopt_manifest(manifest, read_at, None, priority)
-                .await?;
-            *self.manifest_version.lock() = version;
+        let known = self.stored_manifest.lock().clone();
+        self.refresh_known_manifest(known, Vec::new(), priority)
+            .await
+    }
+
+    /// Like `refresh_manifest`, without a transfer if the bucket holds `known`.
+    async fn refresh_known_manifest(
+        &self,
+        known: StoredManifest,
+        other_trailers: Vec<(LayerId, Bytes)>,
+        priority: Priority,
+    ) -> Result<(), StorageError> {
+        let read_at = LeaseStart::now();
+        let stored = (self
+            .bucket
+            .read_changed_manifest(Some(known), priority)
+            .await?)
+            .ok_or_else(|| StorageError::TenantNotFound(self.bucket.tenant.clone()))?;
+        let is_adopted = stored.version == self.stored_manifest.lock().version;
+        if !is_adopted && stored.manifest.revision >= self.lock_head().manifest.revision {
+            (self.adopt_manifest(stored, read_at, None, other_trailers, priority)).await?;
         }
         let mut head = self.lock_head();
         head.manifest_read_at = head.manifest_read_at.max(read_at);
         Ok(())
     }
 
-    /// Moves the head onto the layers of `manifest`, and to its floor if that is ahead.
-    pub(crate) async fn adopt_manifest(
+    /// Changes the bucket's manifest by compare-and-swap, and adopts the result.
+    pub(crate) async fn update_manifest(
         &self,
-        mut manifest: Manifest,
+        new_layer: Option<Arc<Layer>>,
+        change: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+    ) -> Result<Manifest, StorageError> {
+        let (sent_at, known) = (LeaseStart::now(), self.stored_manifest.lock().clone());
+        let change = self.bucket.require_manifest(change);
+        let (manifest, version) = (self.bucket)
+            .replace_known_manifest(Some(known), || future::ok(()), change)
+            .await?;
+        let stored = StoredManifest {
+            manifest: manifest.clone().into(),
+            version,
+        };
+        (self.adopt_manifest(stored, sent_at, new_layer, Vec::new(), Priority::Commit)).await?;
+        Ok(manifest)
+    }
+
+    /// Moves the head onto the layers of `stored`, and to its floor if that is ahead.
+    async fn adopt_manifest(
+        &self,
+        stored: StoredManifest,
         read_at: LeaseStart,
         new_layer: Option<Arc<Layer>>,
+        other_trailers: Vec<(LayerId, Bytes)>,
         priority: Priority,
     ) -> Result<(), StorageError> {
         let mut known_layers = self.lock_head().stack.layers.clone();
         known_layers.extend(new_layer);
-        let trailers = std::mem::take(&mut manifest.trailers);
         let mut stack = LayerStack::load(
             &self.bucket,
-            manifest.page_size,
-            &manifest.layers,
+            stored.manifest.page_size,
+            &stored.manifest.layers,
             &known_layers,
-            &trailers,
+            &[stored.manifest.trailers.clone(), other_trailers].concat(),
             priority,
         )
         .await?;
+        let (manifest, stored) = separate_trailers(stored, &stack);
 
         let mut head = self.lock_head();
         head.manifest_read_at = head.manifest_read_at.max(read_at);
+        if manifest.revision >= head.manifest.revision {
+            *self.stored_manifest.lock() = stored;
+        }
         if manifest.revision <= head.manifest.revision {
             return Ok(());
         }
@@ -311,6 +367,7 @@ impl Log {
             stack
                 .layers
                 .extend_from_slice(head.stack.get_layers_after(manifest.state.txid));
+            (self.tail_records.lock()).retain(|(position, _)| *position >= manifest.state.position);
             (head.stack, head.manifest) = (stack.into(), manifest.into());
         }
         self.announce(&head);

@@ -11,7 +11,7 @@ use pagefill_format::{
 use pagefill_store::Priority;
 
 use crate::{
-    LeaseStart, Log, RestoreTarget, StorageError,
+    Log, RestoreTarget, StorageError,
     bucket::report_corruption,
     compaction::{MAX_MANIFEST_TRAILER_BYTES, MIN_TAIL_LENGTH_HINT},
     history::History,
@@ -148,9 +148,8 @@ impl Log {
             record_discontinuity(manifest, discontinuity);
             Ok(())
         };
-        let sent_at = LeaseStart::now();
-        match bucket.update_manifest(advance_floor).await {
-            Ok(manifest) => (self.adopt_manifest(manifest, sent_at, None, Priority::Commit)).await,
+        match self.update_manifest(None, advance_floor).await {
+            Ok(_) => Ok(()),
             Err(StorageError::Superseded(_)) => self.refresh_manifest(Priority::Commit).await,
             Err(error) => Err(error),
         }

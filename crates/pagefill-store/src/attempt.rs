@@ -116,6 +116,8 @@ impl Attempt {
             }
         }
         (self.request).increment_counter("pagefill_store_read_bytes_total", length);
+        let (key, operation) = (self.get_path().as_ref(), self.request.operation);
+        tracing::trace!(key, ?operation, length, "object store download");
         if actual != expected || length != expected_length {
             return Err(Failure::Transient(format!(
                 "expected range {expected:?}, received {length} bytes as range {actual:?}"

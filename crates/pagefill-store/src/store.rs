@@ -19,7 +19,7 @@ use crate::{
 
 /// An object's entity tag. On S3, equal contents can have equal versions.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Version(pub(crate) String);
+pub struct Version(pub String);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {

@@ -22,6 +22,7 @@ use pagefill_format::{
     Txid,
 };
 use pagefill_protocol::{Entry, MemberId, Tail, notices::CommitNotice};
+use pagefill_storage::{LogCopy, LogSummary};
 use pagefill_volume::PageBatch;
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +119,7 @@ pub(crate) enum WorkingSetRead {
     /// A byte range of a layer, within its index or its hints.
     Blocks(LayerId, Range<u64>),
     Pages(Vec<PageNumber>),
+    Log(LogSummary),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -258,6 +260,7 @@ pub(crate) enum Reply {
     Routes(Vec<(TenantName, Route)>),
     Blocks(Bytes),
     Pages(PageBatch),
+    Log(LogCopy),
 }
 
 pub(crate) type Payload = Arc<Commit>;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use pagefill_format::TenantName;
 use pagefill_protocol::Event;
 use pagefill_sqlite::Database;
-use pagefill_storage::{Log, LogObserver, TenantBucket};
+use pagefill_storage::{Log, LogCopy, LogObserver, TenantBucket};
 use pagefill_store::Priority;
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
@@ -28,6 +28,17 @@ impl Replication {
         tenant: &TenantName,
         priority: Priority,
     ) -> Result<Arc<Replica>, RequestError> {
+        self.open_replica_from(tenant, priority, async { None })
+            .await
+    }
+
+    /// Like `open_replica`, and downloads only what the result of `read_copy` lacks.
+    pub async fn open_replica_from(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        priority: Priority,
+        read_copy: impl Future<Output = Option<LogCopy>>,
+    ) -> Result<Arc<Replica>, RequestError> {
         match self.replicas.find_replica(tenant) {
             Some(replica) if replica.is_deleted() => self.close_replica(&replica, false).await,
             Some(replica) => return Ok(replica),
@@ -38,6 +49,8 @@ impl Replication {
             Priority::Urgent => None,
             _ => self.process.repair_budget.admit_background_work().await,
         };
+        // Before the lock, so that an urgent open never waits for a failed peer.
+        let copy = read_copy.await;
         let arrived_at = Instant::now();
         let mut last_failure = self.replicas.lock_directory(tenant).await;
         if let Some(replica) = self.replicas.find_replica(tenant) {
@@ -49,7 +62,7 @@ impl Replication {
             return Err(failure.error.clone());
         }
         let started_at = Instant::now();
-        let result = Box::pin(self.create_replica(tenant, priority)).await;
+        let result = Box::pin(self.create_replica(tenant, priority, copy)).await;
         *last_failure = result.clone().err().map(|error| FailedOpen {
             error,
             started_at,
@@ -63,10 +76,13 @@ impl Replication {
         self: &Arc<Self>,
         tenant: &TenantName,
         priority: Priority,
+        copy: Option<LogCopy>,
     ) -> Result<Arc<Replica>, RequestError> {
-        let log = Arc::new(
-            Log::open_for_serving(TenantBucket::new(&self.process.store, tenant), priority).await?,
-        );
+        let bucket = TenantBucket::new(&self.process.store, tenant);
+        let log = match copy {
+            Some(copy) => Log::open_from_copy(bucket, copy, priority).await?,
+            None => Arc::new(Log::open_for_serving(bucket, priority).await?),
+        };
         let volume = Volume::open(
             self.process.get_tenant_directory(tenant),
             log.clone(),

@@ -5,9 +5,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{
-    LogRecord, NodeIdentity, StandbyCachePercent, TenantName, envelope::Envelope,
-};
+use pagefill_format::{NodeIdentity, StandbyCachePercent, TenantName};
 use pagefill_protocol::Event;
 use pagefill_runtime::RetryPolicy;
 use pagefill_storage::run_blocking;
@@ -79,6 +77,27 @@ impl Replica {
 }
 
 impl Follower {
+    /// Takes missed records and a new manifest from the owner, so that `follow_bucket` need not download them.
+    async fn follow_owner(&self, replica: &Replica) -> Result<(), RequestError> {
+        let (position, revision) = {
+            let head = replica.log.lock_head();
+            (head.state.position, head.manifest.revision)
+        };
+        let owner = (replica.follower.lock().update.as_ref())
+            .filter(|(update, _)| {
+                update.route.position > position || update.manifest_revision > revision
+            })
+            .and_then(|(update, _)| update.route.get_owner().cloned());
+        if let Some(owner) = owner
+            && let Some(copy) =
+                (self.read_log_copy(&replica.tenant, &owner, replica.log.create_summary())).await
+        {
+            replica.log.adopt_copy(copy, Priority::Commit).await?;
+            replica.maintenance_due.notify_one();
+        }
+        Ok(())
+    }
+
     pub async fn apply_update(
         self: &Arc<Self>,
         tenant: &TenantName,
@@ -98,10 +117,7 @@ impl Follower {
         if status.epoch > epoch || status.has_promised {
             return Ok(Reply::Refused);
         }
-        let replica = self
-            .replication
-            .open_replica(tenant, Priority::Commit)
-            .await?;
+        let replica = self.open_replica(tenant).await?;
         let is_state_known = replica.follower.lock().test_update(|last| {
             last.is_owner_complete == update.is_owner_complete
                 && last.manifest_revision == update.manifest_revision
@@ -112,11 +128,7 @@ impl Follower {
             || !is_state_known;
         let (records, log) = (std::mem::take(&mut update.records), replica.log.clone());
         let record_bytes: usize = records.iter().map(|(_, bytes)| bytes.len()).sum();
-        let apply_records = move || {
-            records.into_iter().try_for_each(|(position, bytes)| {
-                log.apply(position, LogRecord::decode(&bytes)?).map(drop)
-            })
-        };
+        let apply_records = move || log.apply_encoded_records(records);
         match record_bytes > MAX_INLINE_RECORD_BYTES {
             true => run_blocking(apply_records).await?,
             false => apply_records()?,
@@ -215,7 +227,10 @@ impl Follower {
                 // Stepping down sends this.
                 replica.follower_wakeup.notified().await;
             }
-            let result = replica.follow_bucket(&mut last_probe).await;
+            let result = match self.follow_owner(&replica).await {
+                Ok(()) => replica.follow_bucket(&mut last_probe).await,
+                error => error,
+            };
             // Read before the route, which names this server until its release seal has landed.
             let is_sealing = replica.driver.get_status().is_sealing;
             let route = replica.get_route();

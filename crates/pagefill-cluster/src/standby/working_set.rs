@@ -15,7 +15,7 @@ use futures::{
     future::{BoxFuture, OptionFuture},
 };
 use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
-use pagefill_storage::{BlockSource, run_blocking};
+use pagefill_storage::{BlockSource, LogCopy, LogSummary, run_blocking};
 use pagefill_store::Priority;
 use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -31,6 +31,8 @@ use crate::{
 
 /// An owner whose disk has stalled holds one of those reads for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// The follower does not watch its owner while it waits for a copy of the log.
+const LOG_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A server reads selected pages at a fifth of 1 Gbit/s, for all its standbys together.
 const SELECTION_BYTES_PER_SECOND: f64 = 25e6;
@@ -110,6 +112,42 @@ impl Replica {
 }
 
 impl Follower {
+    /// Asks `owner` for what `summary` lacks of the log, unless that server is unresponsive.
+    pub(super) async fn read_log_copy(
+        &self,
+        tenant: &TenantName,
+        owner: &NodeIdentity,
+        summary: LogSummary,
+    ) -> Option<LogCopy> {
+        if !self.peers.get_unresponsive_duration(owner).is_zero() {
+            return None;
+        }
+        let request = TenantRequest::ReadWorkingSet(WorkingSetRead::Log(summary)).address(tenant);
+        match (self
+            .peers
+            .call_with_timeout(owner, request, LOG_READ_TIMEOUT))
+        .await?
+        {
+            Reply::Log(copy) => Some(copy),
+            _ => None,
+        }
+    }
+
+    /// Returns the replica, which it opens from a copy of the owner's log if needed.
+    pub(super) async fn open_replica(
+        &self,
+        tenant: &TenantName,
+    ) -> Result<Arc<Replica>, RequestError> {
+        let read_copy = Box::pin(async {
+            let route = self.routes.get_route(tenant)?;
+            (self.read_log_copy(tenant, route.get_owner()?, LogSummary::default())).await
+        });
+        (self
+            .replication
+            .open_replica_from(tenant, Priority::Commit, read_copy))
+        .await
+    }
+
     pub async fn load_working_set(
         self: &Arc<Self>,
         tenant: &TenantName,
@@ -118,10 +156,7 @@ impl Follower {
         if !self.process.is_ready() {
             return Ok(Reply::Refused);
         }
-        let replica = self
-            .replication
-            .open_replica(tenant, Priority::Commit)
-            .await?;
+        let replica = self.open_replica(tenant).await?;
         let load = async {
             replica.probe_log().await?;
             replica.volume.record_hot_pages(hot_pages);
@@ -155,6 +190,7 @@ impl Follower {
                 record_sent_bytes(batch.count_bytes());
                 Reply::Pages(batch)
             }
+            WorkingSetRead::Log(summary) => Reply::Log(replica.log.create_copy(&summary)),
         })
         .await
     }

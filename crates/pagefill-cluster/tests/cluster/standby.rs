@@ -9,6 +9,7 @@ use pagefill_format::TenantName;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    call_counts::CallCounts,
     fixture::Fixture,
     support::{Network, execute_sql, start_cluster},
 };
@@ -97,6 +98,38 @@ async fn new_standby_of_a_complete_owner_reads_no_layer_from_the_bucket() {
         "{status:?}"
     );
     fixture.check_hot_read_without_owner(&status).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_standby_and_compactions_download_no_manifest_boot_pack_or_record() {
+    let (counts, _subscriber) = CallCounts::start_counting_downloads();
+    let fixture = Fixture::start().await;
+    let (tenant, old_status) = (&fixture.tenant, fixture.get_status().await);
+    let update_row = async |id: u32| {
+        let sql = format!("UPDATE item SET body = 'new-{id}' WHERE id = {id}");
+        let response = execute_sql(fixture.get_live_node(), tenant, &sql).await;
+        assert!(!response.unwrap().contains("error"));
+    };
+    for id in 2..6 {
+        update_row(id).await;
+    }
+    sleep(SETTLING_TIME).await;
+    assert!(counts.0.lock().contains_key("Get manifest"));
+    counts.0.lock().clear();
+    let status = fixture.replace_standby(&old_status).await;
+    assert!(status.standby.is_some() && status.standby != old_status.standby);
+    for id in 6..100 {
+        update_row(id).await;
+        sleep(Duration::from_millis(200)).await;
+    }
+    let mut downloads = counts.0.lock().clone();
+    // A merge may read a change file.
+    downloads.remove("Get layers");
+    assert_eq!(downloads, BTreeMap::new());
+    fixture.silence_node(&status.owner);
+    let sql = "SELECT 'count-' || count(*) FROM item WHERE id < 100 AND body = 'new-' || id";
+    let response = execute_sql(fixture.get_live_node(), tenant, sql).await;
+    assert!(response.unwrap().contains("count-98"));
 }
 
 #[tokio::test(start_paused = true)]

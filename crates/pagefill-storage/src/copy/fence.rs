@@ -7,7 +7,7 @@ use pagefill_format::Manifest;
 use pagefill_store::Priority;
 
 use super::{BucketCopy, lineage::is_copied_floor};
-use crate::{LeaseStart, Log, StorageError, TenantBucket};
+use crate::{Log, StorageError, TenantBucket};
 
 impl BucketCopy {
     /// Every change of a manifest in the copy passes through here. `change` is that of
@@ -33,10 +33,7 @@ impl Log {
     ) -> Result<Self, StorageError> {
         let log = Self::open_settled(bucket, priority).await?;
         if is_copied_floor(&log.lock_head().manifest.state) {
-            let sent_at = LeaseStart::now();
-            let manifest = log.bucket.update_manifest(|_| Ok(())).await?;
-            log.adopt_manifest(manifest, sent_at, None, priority)
-                .await?;
+            log.update_manifest(None, |_| Ok(())).await?;
         }
         Ok(log)
     }

@@ -17,7 +17,7 @@ pub(super) fn compute_floor(source: &Manifest, end: Position) -> Position {
 }
 
 /// Returns whether `state` is the floor that `copy` gave to an active tenant.
-pub(super) fn is_copied_floor(state: &LogState) -> bool {
+pub(crate) fn is_copied_floor(state: &LogState) -> bool {
     (state.history.back())
         .is_some_and(|end| end.seal_position.epoch + EPOCH_OFFSET == state.position.epoch)
 }

@@ -34,7 +34,7 @@ use crate::{
     update_cluster_settings,
 };
 
-pub(crate) use lineage::may_be_copied_tombstone;
+pub(crate) use lineage::{is_copied_floor, may_be_copied_tombstone};
 
 const TENANT_CONCURRENCY: usize = 256;
 /// The write version and the retired keys, which `pagefill-cluster` defines.

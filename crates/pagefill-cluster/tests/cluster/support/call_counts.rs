@@ -35,13 +35,22 @@ impl<S: Subscriber> Layer<S> for CallCounts {
 impl CallCounts {
     /// Counts the calls of this thread until the guard is dropped.
     pub fn start_counting() -> (Self, DefaultGuard) {
+        Self::count_events("pagefill_store::request")
+    }
+
+    /// Like `start_counting`, for the replies that transfer an object or a part of it.
+    pub fn start_counting_downloads() -> (Self, DefaultGuard) {
+        Self::count_events("pagefill_store::attempt")
+    }
+
+    fn count_events(target: &str) -> (Self, DefaultGuard) {
         // While only one dispatcher exists, `tracing` caches a call site's interest from the first
         // thread that reaches it, which may be that of another test.
         static SECOND_DISPATCHER: LazyLock<Dispatch> =
             LazyLock::new(|| Dispatch::new(NoSubscriber::new()));
         LazyLock::force(&SECOND_DISPATCHER);
         let counts = Self::default();
-        let filter = Targets::new().with_target("pagefill_store::request", tracing::Level::TRACE);
+        let filter = Targets::new().with_target(target, tracing::Level::TRACE);
         let subscriber = tracing_subscriber::registry().with(counts.clone().with_filter(filter));
         (counts, subscriber.set_default())
     }
