@@ -258,6 +258,7 @@ fn parallel_store_requests_count_as_one_round_trip() {
         end: end.map(get_time),
         length: 1000,
         is_layer_read,
+        description: String::new(),
     };
     let requests = [
         (0, Some(40), true),
@@ -300,6 +301,8 @@ fn table_keeps_errors_and_separates_the_held_out_schema() {
             outcome,
         },
         cost: None,
+        fault_unix_us: 0,
+        timeline: Vec::new(),
     };
     let answers = [
         (Schema::Shop, Class::Read, false, Outcome::Correct),

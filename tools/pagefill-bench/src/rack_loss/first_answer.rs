@@ -6,6 +6,7 @@ use std::fmt;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
+use super::store_trace::TimelineEntry;
 use super::{Class, Fault, StoreCost};
 use crate::application::{Schema, TemplateSpec};
 use crate::operations::Durability;
@@ -29,6 +30,12 @@ pub struct FirstAnswer {
     pub sample: Sample,
     /// Absent for a failed request, and for a tenant that had other requests in flight.
     pub cost: Option<StoreCost>,
+    /// The time of the fault, with which the servers' logs can be aligned.
+    #[serde(default)]
+    pub fault_unix_us: u64,
+    /// The store requests for the tenant's keys until the answer, those of other requests included.
+    #[serde(default)]
+    pub timeline: Vec<TimelineEntry>,
 }
 
 #[derive(Serialize)]

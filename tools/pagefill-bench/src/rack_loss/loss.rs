@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::store_trace::list_timeline;
 use super::traffic::ActiveTenant;
 use super::{Class, FirstAnswer, LoadClient, StoreCost};
 use crate::counters::Counters;
@@ -115,13 +116,14 @@ impl LoadClient {
         for (lost, mut answer) in lost_tenants.iter().zip(answers?) {
             let start = loss.interval.start;
             let interval = start..start + Duration::from_secs_f64(answer.sample.latency_ms / 1e3);
+            let requests = traced_requests
+                .get(&answer.tenant)
+                .map_or(&[][..], Vec::as_slice);
+            answer.timeline = list_timeline(requests, interval.clone());
             if lost.active.is_traced
                 && answer.sample.outcome == Outcome::Correct
                 && interval.end < preparation_time + TRACE_DURATION
             {
-                let requests = traced_requests
-                    .get(&answer.tenant)
-                    .map_or(&[][..], Vec::as_slice);
                 answer.cost = Some(StoreCost::compute_cost(requests, interval));
             }
             report.first_answers.push(answer);
@@ -214,6 +216,7 @@ impl LoadClient {
             .collect();
         let fault_time = loss.interval.start;
         sleep_until_precisely(fault_time).await;
+        let fault_unix_us = get_unix_microseconds() - fault_time.elapsed().as_micros() as u64;
         inject_fault.await?;
         let send_request = |lost: &LostTenant| {
             let (active, class) = (lost.active.clone(), lost.class);
@@ -247,6 +250,8 @@ impl LoadClient {
                 lacks_standby: lost.lacks_standby,
                 sample: task.await?,
                 cost: None,
+                fault_unix_us,
+                timeline: Vec::new(),
             });
         }
         Ok(answers)

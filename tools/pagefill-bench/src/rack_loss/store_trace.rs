@@ -28,6 +28,32 @@ pub struct TracedRequest {
     pub end: Option<Instant>,
     pub length: u64,
     pub is_layer_read: bool,
+    /// The method, and the key after the tenant's prefix.
+    pub description: String,
+}
+
+/// A store request for a tenant's keys, in milliseconds since the fault.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct TimelineEntry {
+    request: String,
+    start_ms: f64,
+    /// Absent if the request was abandoned.
+    end_ms: Option<f64>,
+    length: u64,
+}
+
+/// Lists those of `requests` that began in `interval`.
+pub fn list_timeline(requests: &[TracedRequest], interval: Range<Instant>) -> Vec<TimelineEntry> {
+    let convert_time = |time: Instant| (time - interval.start).as_micros() as f64 / 1e3;
+    (requests.iter())
+        .filter(|request| interval.contains(&request.start))
+        .map(|request| TimelineEntry {
+            request: request.description.clone(),
+            start_ms: convert_time(request.start),
+            end_ms: request.end.map(convert_time),
+            length: request.length,
+        })
+        .collect()
 }
 
 /// The store requests for a tenant's keys between a request and its answer.
@@ -137,7 +163,7 @@ impl StoreControl {
             let locate_time =
                 |time_us: u64| origin + Duration::from_micros(time_us.saturating_sub(origin_us));
             for entry in entries {
-                if let [_, tenant, directory, ..] = entry.key.split('/').collect::<Vec<_>>()[..] {
+                if let [_, tenant, path] = entry.key.splitn(3, '/').collect::<Vec<_>>()[..] {
                     requests
                         .entry(tenant.to_owned())
                         .or_default()
@@ -145,7 +171,8 @@ impl StoreControl {
                             start: locate_time(entry.start_us),
                             end: entry.end_us.map(locate_time),
                             length: entry.length,
-                            is_layer_read: entry.method == "GET" && directory == "layers",
+                            is_layer_read: entry.method == "GET" && path.starts_with("layers/"),
+                            description: format!("{} {path}", entry.method),
                         });
                 }
             }
