@@ -323,7 +323,10 @@ impl Replication {
 
     async fn run_log_writer(self: Arc<Self>, mut files: LogFiles, marks: watch::Sender<Mark>) {
         loop {
-            self.wal.batch_due.notified().await;
+            match files.is_reserving() {
+                true => files = run_blocking(move || (files.reserve_next_part(), files).1).await,
+                false => self.wal.batch_due.notified().await,
+            }
             let (queue, snapshot) = {
                 let mut state = self.wal.state.lock();
                 let queue = state.take_queue();

@@ -23,6 +23,8 @@ use crate::message::LogEntry;
 
 const BLOCK_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 8;
+/// A batch waits for one such step at most. Where allocation writes zeros, all steps take 50 ms or more.
+const RESERVATION_STEP_BYTES: u64 = 1 << 20;
 
 /// Consecutive entries of one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +109,17 @@ fn parse_batches(contents: &[u8], log_id: u64) -> Vec<Batch> {
         .collect()
 }
 
+/// The allocation of the files' space, which the first entry starts.
+enum Reservation {
+    NotStarted,
+    /// The space before `offset` is allocated.
+    Running {
+        files: [File; 2],
+        offset: u64,
+    },
+    Finished,
+}
+
 pub(super) struct LogFiles {
     paths: [PathBuf; 2],
     /// The files at `paths` that this process has read or created.
@@ -125,7 +138,7 @@ pub(super) struct LogFiles {
     active_index: usize,
     /// That file, its end, and the length at which it is replaced. `None` after an error.
     active: Option<(File, u64, u64)>,
-    is_reserved: bool,
+    reservation: Reservation,
     /// False until this process has synced the file at `active_index`, which the previous one may not have.
     is_active_synced: bool,
 }
@@ -181,7 +194,7 @@ impl LogFiles {
             sequence: sequence.max(synced_sequence),
             active_index,
             active: None,
-            is_reserved: false,
+            reservation: Reservation::NotStarted,
             is_active_synced: false,
         };
         let batches = batches.into_values().map(|(_, batch)| batch);
@@ -240,16 +253,27 @@ impl LogFiles {
         (self.sync_record_file.insert(file)).write_all_at(&record.encode(), 0)
     }
 
-    /// Allocates both files, so that a disk which fills later still takes the log.
-    fn reserve_space(&mut self) -> io::Result<()> {
-        for (index, file) in self.open_files()?.into_iter().enumerate() {
-            let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
-            if let Err(error) = rustix::fs::fallocate(file, flags, 0, self.file_bytes) {
-                tracing::warn!(path = %self.paths[index].display(), %error, "cannot reserve the write-ahead log's space");
-            }
+    /// Returns whether `reserve_next_part` has work left.
+    pub fn is_reserving(&self) -> bool {
+        matches!(self.reservation, Reservation::Running { .. })
+    }
+
+    /// Allocates a part of both files, so that a disk which fills later still takes the log.
+    pub fn reserve_next_part(&mut self) {
+        let Reservation::Running { files, offset } = &mut self.reservation else {
+            return;
+        };
+        let length = RESERVATION_STEP_BYTES.min(self.file_bytes - *offset);
+        let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
+        let result =
+            (files.iter()).try_for_each(|file| rustix::fs::fallocate(file, flags, *offset, length));
+        *offset += length;
+        if let Err(error) = result {
+            tracing::warn!(path = %self.paths[0].display(), %error, "cannot reserve the write-ahead log's space");
         }
-        self.is_reserved = true;
-        Ok(())
+        if result.is_err() || *offset == self.file_bytes {
+            self.reservation = Reservation::Finished;
+        }
     }
 
     /// Writes and syncs one batch. It is a snapshot if `incarnations` is given.
@@ -260,8 +284,9 @@ impl LogFiles {
     ) -> io::Result<()> {
         // After a failed sync the file's state is unknown, so only a snapshot in the other may follow.
         let active = self.active.take().filter(|_| incarnations.is_none());
-        if !self.is_reserved && !runs.is_empty() {
-            self.reserve_space()?;
+        if matches!(self.reservation, Reservation::NotStarted) && !runs.is_empty() {
+            let files = self.open_files()?;
+            self.reservation = Reservation::Running { files, offset: 0 };
         }
         self.sequence += 1;
         let batch = Batch {
@@ -348,6 +373,30 @@ mod tests {
     fn read_sequences(directory: &Path, log_id: u64) -> Option<Vec<u64>> {
         let (_, batches) = LogFiles::open(directory, log_id, 0, INCARNATION + 1);
         Some(batches?.iter().map(|batch| batch.sequence).collect())
+    }
+
+    #[test]
+    fn first_entry_is_written_before_the_space_is_reserved() {
+        let (directory, byte_count) = (tempfile::tempdir().unwrap(), 9 * RESERVATION_STEP_BYTES);
+        let mut files = LogFiles::open(directory.path(), LOG_ID, byte_count, INCARNATION).0;
+        let count_allocated_bytes = |files: &LogFiles| -> u64 {
+            let sizes = files.paths.iter().map(|path| fs::metadata(path).unwrap());
+            sizes.map(|metadata| 512 * metadata.blocks()).sum()
+        };
+        write_empty_batch(&mut files).unwrap();
+        assert!(!files.is_reserving());
+        let run = Run {
+            tenant: "app".parse().unwrap(),
+            epoch: Epoch::ZERO,
+            first_index: 0,
+            entries: Vec::new(),
+        };
+        files.write_batch(None, vec![run]).unwrap();
+        assert!(count_allocated_bytes(&files) < RESERVATION_STEP_BYTES);
+        while files.is_reserving() {
+            files.reserve_next_part();
+        }
+        assert!(count_allocated_bytes(&files) >= byte_count);
     }
 
     #[test]
