@@ -13,9 +13,10 @@ use crate::{
     Action, Head, Reply, Request,
     machine::{Role, Step},
     member::Member,
+    succession::get_peer_timeout,
 };
 
-/// A read waits this long for the group before it asks the bucket, or is passed to an owner.
+/// A read waits this long for the group before it asks the bucket.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(25);
 /// Longer than an owner takes to replace two failed peers.
 const UNDECIDED_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -162,9 +163,13 @@ impl Reads {
             Role::Owner(owner) => owner.has_working_link(),
             _ => self.query_other_peer(head, member, step),
         };
+        let timeout = match can_use_free_slot(head, role) {
+            true => VOTE_TIMEOUT,
+            false => get_peer_timeout(head, step.id),
+        };
         if self.probed_round < self.last_round
             && (!expects_votes
-                || step.is_due(*self.probe_at.get_or_insert(step.now.time + VOTE_TIMEOUT)))
+                || step.is_due(*self.probe_at.get_or_insert(step.now.time + timeout)))
         {
             (self.probed_round, self.probe_at) = (self.last_round, None);
             let round = self.last_round;

@@ -19,10 +19,22 @@ use crate::{
     member::Member,
 };
 
-/// A candidate with a waiting write seals without it if the other peer has not promised by then.
-const PROMISE_TIMEOUT: Duration = Duration::from_millis(25);
+/// A standby waits this long for the witness, which a failover makes busy. Doing without it costs
+/// two more store round trips.
+const WITNESS_TIMEOUT: Duration = Duration::from_millis(100);
+/// The witness gets requests only once the standby is suspected too.
+const STANDBY_TIMEOUT: Duration = Duration::from_millis(25);
 /// A write that fetches pages for several round trips still commits in the seal.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Returns how long `id` waits for the other peer's vote or promise. A read is then passed to an
+/// owner, and a seal is sent without the waiting write.
+pub(crate) fn get_peer_timeout(head: &Head, id: MemberId) -> Duration {
+    match head.group.is_some_and(|group| group.peers[0] == Some(id)) {
+        true => WITNESS_TIMEOUT,
+        false => STANDBY_TIMEOUT,
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Attempt {
@@ -120,7 +132,7 @@ impl Candidate {
             sealing: Sealing::new(nonce, None),
             mode,
             is_active: false,
-            deadline: step.now.time + PROMISE_TIMEOUT,
+            deadline: step.now.time + get_peer_timeout(head, step.id),
             peer_entry_count: None,
             has_running_donor: head.group.is_some_and(|group| group.owner == step.id),
             restarted_donors: BTreeSet::new(),
