@@ -2,9 +2,10 @@
 
 mod data_loss;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use derive_new::new;
+use futures::future::maybe_done;
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
 use pagefill_protocol::SealMode;
 use pagefill_storage::StorageError;
@@ -198,36 +199,76 @@ impl Takeovers {
         );
     }
 
-    /// Returns whether the takeover is still due once its seal can be stored.
+    /// Makes the store requests that precede the seal of a takeover from `route`.
     ///
-    /// A replicated group works without the store, and a takeover would stop it until the store returns.
+    /// A replicated group works without the store, and a takeover would stop it until the store
+    /// returns. So this returns only once that seal can be stored.
+    async fn prepare_seal(&self, replica: &Arc<Replica>, route: &Route, cause: TakeoverCause) {
+        let is_working_group = route.ownership.as_ref().is_some_and(|ownership| {
+            ownership.is_replicated && ownership.owner != self.process.identity
+        });
+        if is_working_group {
+            // A confirmation lays the unshipped entries over the volume, so a write prefetches the right pages.
+            let apply_entries = async {
+                _ = replica.driver.confirm_read(replica).await;
+                pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.store_access.wait_until_writable(replica) => {}
+                never = apply_entries => never,
+            }
+        } else if cause == (TakeoverCause::Demand { has_request: false }) {
+            replica.start_log_end_check();
+        }
+    }
+
+    /// Returns whether `cause` calls for a takeover from `route`, and its seal is prepared.
     async fn wait_to_succeed(
-        self: &Arc<Self>,
+        &self,
         replica: &Arc<Replica>,
         route: &Route,
         cause: TakeoverCause,
     ) -> Result<bool, RequestError> {
-        let is_working_group = route.ownership.as_ref().is_some_and(|ownership| {
-            ownership.is_replicated && ownership.owner != self.process.identity
-        });
-        if !is_working_group {
-            return Ok(true);
+        let is_declining = || {
+            self.process.is_store_unreachable()
+                || (self.process.is_draining() && route.get_owner() != Some(&self.process.identity))
+                || replica.closing.is_cancelled()
+        };
+        let is_yielding =
+            || matches!(cause, TakeoverCause::Demand { .. }) && replica.driver.is_yielding();
+        let is_needed = async || match cause {
+            TakeoverCause::Succession { epoch } => route.position.epoch == epoch,
+            TakeoverCause::Demand { .. } => self.should_succeed(replica, route).await,
+        };
+        let mut preparation = pin!(maybe_done(self.prepare_seal(replica, route, cause)));
+        // The preparation changes nothing, so it overlaps the wait for the owner's ping.
+        let prepare_early = async {
+            if let Some(owner) = route.get_owner().filter(|_| !is_declining()) {
+                self.peers.wait_for_suspicion(owner).await;
+                preparation.as_mut().await;
+            }
+            pending().await
+        };
+        let is_due = tokio::select! {
+            biased;
+            is_due = is_needed() => is_due,
+            never = prepare_early => never,
+        };
+        if !is_due || is_yielding() || is_declining() {
+            return Ok(false);
         }
         let wait_for_owner = async {
             loop {
                 sleep(OWNER_CHECK_INTERVAL).await;
-                if matches!(cause, TakeoverCause::Demand { .. })
-                    && !self.should_succeed(replica, route).await
-                {
+                if !is_needed().await {
                     break;
                 }
             }
         };
         tokio::select! {
             biased;
-            () = self.store_access.wait_until_writable(replica) => {
-                Ok(matches!(cause, TakeoverCause::Succession { .. }) || !replica.driver.is_yielding())
-            }
+            () = preparation => Ok(!is_yielding() && !is_declining()),
             () = wait_for_owner => Ok(false),
             () = sleep(SEAL_TIMEOUT) => Err(replica.report_seal_timeout()),
         }
@@ -262,24 +303,7 @@ impl Takeovers {
                 return Err(StorageError::TenantNotFound(replica.tenant.clone()).into());
             }
             let route = replica.get_route();
-            let is_due = !is_owner()
-                && match cause {
-                    TakeoverCause::Succession { epoch } => route.position.epoch == epoch,
-                    TakeoverCause::Demand { .. } => {
-                        self.should_succeed(replica, &route).await && !replica.driver.is_yielding()
-                    }
-                };
-            let is_declining = || {
-                self.process.is_store_unreachable()
-                    || (self.process.is_draining()
-                        && route.get_owner() != Some(&self.process.identity))
-                    || replica.closing.is_cancelled()
-            };
-            if !is_due
-                || is_declining()
-                || !self.wait_to_succeed(replica, &route, cause).await?
-                || is_declining()
-            {
+            if is_owner() || !self.wait_to_succeed(replica, &route, cause).await? {
                 return Ok(replica.get_route());
             }
             self.begin_takeover(replica, &route, cause, started_at);

@@ -178,8 +178,19 @@ impl Replica {
     /// there would discard every later record.
     async fn verify_log_end(self: &Arc<Self>) {
         if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+            // A new probe would only start after it.
+            self.wait_for_last_probe().await;
+        }
+        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
             self.retry_forever(|| self.log.probe_until_end(|| self.probe_log()))
                 .await;
+        }
+    }
+
+    /// Starts the read with which `verify_log_end` would otherwise delay a seal.
+    pub fn start_log_end_check(self: &Arc<Self>) {
+        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+            drop(self.probe_log());
         }
     }
 

@@ -102,11 +102,12 @@ impl StandbyUpdates {
         if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
             return;
         }
-        let in_flight_count = replica
-            .driver
-            .get_status()
-            .unstored_count
-            .min(MAX_IN_FLIGHT_COUNT);
+        // The unstored entries of a replicated epoch share a record.
+        let max_record_count = match replica.log.lock_head().state.may_have_unshipped_tail() {
+            true => 1,
+            false => MAX_IN_FLIGHT_COUNT,
+        };
+        let in_flight_count = (replica.driver.get_status().unstored_count).min(max_record_count);
         let (hot_pages, is_hot_set_sent) = owner.take_hot_pages(replica, link).await;
         let is_current = is_answering
             && link.last_update.is_some_and(|(revision, time)| {

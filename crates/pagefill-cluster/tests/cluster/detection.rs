@@ -3,13 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagefill_cluster::Node;
-use pagefill_format::TenantName;
+use pagefill_format::{Durability, TenantName};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::support::{Network, execute_sql, start_cluster};
+use crate::{
+    crashes::Cluster,
+    support::{Network, execute_sql, start_cluster},
+};
 
 const INSERT: &str = "INSERT INTO item VALUES (0)";
+const MILLISECOND: Duration = Duration::from_millis(1);
+const STORE_DELAY: Duration = Duration::from_millis(40);
 
 /// Four racks of two servers, and one tenant with a whole group.
 struct Fixture {
@@ -167,4 +172,56 @@ async fn first_write_after_a_rack_loss_waits_for_one_store_request() {
             "{destination}"
         );
     }
+}
+
+/// Returns a cluster with a store of `STORE_DELAY`, and the indexes of its tenant's group.
+async fn start_with_slow_store(durability: Durability) -> (Cluster, [usize; 3]) {
+    let cluster = Cluster::start(4, durability).await;
+    let group = cluster.get_group(0).await;
+    (0..4).for_each(|index| cluster.set_store_delay(index, STORE_DELAY));
+    (cluster, group)
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicated_takeover_tests_the_store_while_it_waits_for_the_owner() {
+    let (cluster, [owner, standby, _]) = start_with_slow_store(Durability::Replicated).await;
+    cluster.crash_servers(&[owner]);
+    let started_at = Instant::now();
+    cluster.insert_rows(standby, 1).await;
+    // The takeover timeout is 45 ms, and the seal follows it.
+    let duration = started_at.elapsed();
+    assert!(
+        duration < 45 * MILLISECOND + 2 * STORE_DELAY,
+        "{duration:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_for_a_read_finds_the_end_of_the_log_while_it_waits_for_the_owner() {
+    let (cluster, [owner, standby, _]) = start_with_slow_store(Durability::Bucket).await;
+    // The peers confirm no read while the owner runs a write.
+    let write = cluster.execute(owner, INSERT);
+    timeout(MILLISECOND, write).await.unwrap_err();
+    cluster.crash_servers(&[owner]);
+    let started_at = Instant::now();
+    cluster.count_rows(standby).await.unwrap();
+    let duration = started_at.elapsed();
+    let new_owner = cluster.get_status(standby).await.owner;
+    assert_eq!(new_owner, Some(standby.to_string()));
+    assert!(
+        duration < 45 * MILLISECOND + 2 * STORE_DELAY,
+        "{duration:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_vote_of_the_witness_does_not_make_a_read_wait_for_a_takeover() {
+    let (cluster, [owner, standby, witness]) = start_with_slow_store(Durability::Bucket).await;
+    let addresses = [witness, standby].map(|index| cluster.processes[index].address.clone());
+    (cluster.network.reply_delays.lock()).insert(addresses, 35 * MILLISECOND);
+    cluster.crash_servers(&[owner]);
+    let started_at = Instant::now();
+    cluster.count_rows(standby).await.unwrap();
+    let duration = started_at.elapsed();
+    assert!(duration < 50 * MILLISECOND, "{duration:?}");
 }
