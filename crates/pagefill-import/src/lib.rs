@@ -10,10 +10,12 @@ mod litestream;
 mod mirror;
 mod sql;
 mod stable_image;
+mod upload;
 
 pub use activation::{ActivationOutcome, Activator};
 pub use check::{CheckOptions, EXPLAIN_SUBCOMMAND, FullTextPolicy, explain_standard_input};
 pub use cutover::{CutoverToken, cut_over_databases, undo_cutovers};
 pub use discovery::{ReplicaAccess, Source};
 pub use importer::{ImportMethod, Importer};
-pub use stable_image::{FILE_SUFFIXES, append_suffix};
+pub use stable_image::{FILE_SUFFIXES, StableImage, append_suffix};
+pub use upload::{UploadError, check_upload};

@@ -43,8 +43,8 @@ pub const FILE_SUFFIXES: [&str; 3] = TemporaryDatabase::FILE_SUFFIXES;
 pub enum StableImage {
     Original {
         path: PathBuf,
-        /// Declared before the connection, which can remove its empty log only once this is released.
-        _lock: File,
+        /// Holds a lock. Declared before the connection, which can remove its empty log only once that is released.
+        file: File,
         connection: Connection,
     },
     Copy(TemporaryDatabase),
@@ -82,7 +82,7 @@ impl StableImage {
                 acquire_shared_lock(&source_file).context("cannot lock the file")?;
                 Ok(Self::Original {
                     path: source_path,
-                    _lock: source_file,
+                    file: source_file,
                     connection,
                 })
             }
@@ -124,6 +124,14 @@ impl StableImage {
         }
     }
 
+    /// Returns the file and its length. It is valid while the image exists.
+    pub fn get_file(&self) -> io::Result<(Arc<dyn FileExt + Send + Sync>, u64)> {
+        Ok(match self {
+            Self::Original { file, .. } => (Arc::new(file.try_clone()?), file.metadata()?.len()),
+            Self::Copy(copy) => (copy.get_file(""), copy.get_file("").get_length()),
+        })
+    }
+
     /// Creates `tenant` from the image.
     pub async fn upload(
         self,
@@ -141,7 +149,7 @@ impl StableImage {
 }
 
 /// A copy of a fenced database is read-only too, so this must precede any write to one.
-fn check_not_fenced(connection: &Connection) -> Result<()> {
+pub(crate) fn check_not_fenced(connection: &Connection) -> Result<()> {
     ensure!(
         !is_fenced(connection)?,
         "`pagefill cutover` has made it refuse writes; import it with --cutover, or run `pagefill cutover --undo`"

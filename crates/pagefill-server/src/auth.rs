@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use anyhow::Context;
 use axum::http::{HeaderMap, StatusCode, header};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use pagefill_cluster::{ClusterKey, Grant, KeyId};
@@ -10,13 +11,14 @@ use pagefill_format::TenantName;
 use pagefill_sql::Access;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{ApiError, RootKey};
 
 /// The cache of verified tokens is cleared when it reaches this size.
 const MAX_CACHED_TOKEN_COUNT: usize = 65_536;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub enum Permission {
     #[serde(rename = "ro")]
     ReadOnly,
@@ -25,7 +27,7 @@ pub enum Permission {
 }
 
 /// The claims of a token. `id`, `a` and `exp` have the meaning that libsql-server gives them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Claims {
     /// The tenant whose SQL endpoints accept the token.
     #[serde(rename = "id", skip_serializing_if = "Option::is_none")]
@@ -45,23 +47,49 @@ pub struct Claims {
 
 /// Decides what a request's token permits.
 #[derive(Clone)]
-pub struct Authenticator(Option<Arc<RwLock<Arc<Verifier>>>>);
+pub struct Authenticator(Option<Arc<Keys>>);
+
+struct Keys {
+    verifier: RwLock<Arc<Verifier>>,
+    /// Every key that the server has read, by its id. Only the first of `verifier` is used.
+    signing_keys: RwLock<HashMap<u32, RootKey>>,
+}
 
 impl Authenticator {
     pub fn new(key: &RootKey) -> Self {
-        let verifier = Arc::new(Verifier::new(&[key.derive_cluster_key()]));
-        Self(Some(Arc::new(verifier.into())))
+        let cluster_key = key.derive_cluster_key();
+        Self(Some(Arc::new(Keys {
+            signing_keys: HashMap::from([(cluster_key.id.0, key.clone())]).into(),
+            verifier: Arc::new(Verifier::new(&[cluster_key])).into(),
+        })))
     }
 
-    /// From now on accepts only tokens that one of `keys` signed, unless it is disabled.
-    pub(crate) fn replace_keys(&self, keys: &[ClusterKey]) {
-        if let Some(verifier) = &self.0 {
-            *verifier.write() = Arc::new(Verifier::new(keys));
+    /// Lets `key` sign tokens once `replace_keys` has made it the first.
+    pub(crate) fn add_signing_key(&self, key: &RootKey) {
+        if let Some(keys) = &self.0 {
+            (keys.signing_keys.write()).insert(key.derive_cluster_key().id.0, key.clone());
         }
     }
 
+    /// From now on accepts only tokens that one of `cluster_keys` signed, unless it is disabled.
+    pub(crate) fn replace_keys(&self, cluster_keys: &[ClusterKey]) {
+        if let Some(keys) = &self.0 {
+            *keys.verifier.write() = Arc::new(Verifier::new(cluster_keys));
+        }
+    }
+
+    /// Signs with the newest key. A disabled authenticator uses a well-known one, which no other accepts.
+    pub(crate) fn sign_token(&self, claims: &Claims) -> anyhow::Result<String> {
+        let Some(keys) = &self.0 else {
+            return RootKey::from_secret(b"").sign_token(claims);
+        };
+        let key_id = keys.verifier.read().keys.first().map(|(id, _)| id.0);
+        let key = key_id.and_then(|id| keys.signing_keys.read().get(&id).cloned());
+        key.context("this server has no key")?.sign_token(claims)
+    }
+
     fn get_verifier(&self) -> Option<Arc<Verifier>> {
-        self.0.as_ref().map(|verifier| verifier.read().clone())
+        self.0.as_ref().map(|keys| keys.verifier.read().clone())
     }
 
     /// Returns an authenticator that permits every request.

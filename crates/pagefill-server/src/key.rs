@@ -127,6 +127,8 @@ impl KeySource for ServerKeys {
             .file
             .read_keys()
             .map_err(|error| format!("{error:#}"))?;
+        keys.iter()
+            .for_each(|key| self.authenticator.add_signing_key(key));
         Ok(keys.iter().map(RootKey::derive_cluster_key).collect())
     }
 
@@ -136,6 +138,7 @@ impl KeySource for ServerKeys {
 }
 
 /// A secret that all servers of a cluster share. It deliberately does not implement `Debug`.
+#[derive(Clone)]
 pub struct RootKey(hkdf::Prk);
 
 impl RootKey {

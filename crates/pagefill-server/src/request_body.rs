@@ -1,6 +1,6 @@
 //! Reads a request's body within limits on its size and on the client's pauses.
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -8,6 +8,19 @@ use tokio::time::timeout;
 
 use crate::ApiError;
 use crate::listener::IDLE_TIMEOUT;
+
+/// Returns `None` at the end of the body. One that is cut short is an error.
+pub(crate) async fn read_chunk(chunks: &mut BodyDataStream) -> Result<Option<Bytes>, ApiError> {
+    let chunk = timeout(IDLE_TIMEOUT, chunks.try_next())
+        .await
+        .map_err(|_| {
+            let message = format!("no part of the request body has arrived for {IDLE_TIMEOUT:?}");
+            ApiError::new(StatusCode::REQUEST_TIMEOUT, "REQUEST_TIMEOUT", message)
+        })?;
+    chunk.map_err(|error| {
+        ApiError::invalid_request(format!("cannot read the request body: {error}"))
+    })
+}
 
 /// Calls `check_length` with the length of the body so far, whenever that grows.
 ///
@@ -18,16 +31,8 @@ pub(crate) async fn read_body(
     mut check_length: impl FnMut(usize) -> Result<(), ApiError>,
 ) -> Result<Bytes, ApiError> {
     let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-    let report_timeout = |_| {
-        let message = format!("no part of the request body has arrived for {IDLE_TIMEOUT:?}");
-        ApiError::new(StatusCode::REQUEST_TIMEOUT, "REQUEST_TIMEOUT", message)
-    };
     loop {
-        let chunk = timeout(IDLE_TIMEOUT, chunks.try_next()).await;
-        let chunk = chunk.map_err(report_timeout)?.map_err(|error| {
-            ApiError::invalid_request(format!("cannot read the request body: {error}"))
-        })?;
-        let Some(chunk) = chunk else {
+        let Some(chunk) = read_chunk(&mut chunks).await? else {
             return Ok(bytes.into());
         };
         if bytes.len() + chunk.len() > max_bytes {

@@ -335,12 +335,27 @@ impl TenantBucket {
         check: impl Fn() -> F,
         change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
     ) -> Result<(Manifest, Version), StorageError> {
+        let stored = self.read_changed_manifest(known, Priority::Commit).await?;
+        let stored = stored.map(|stored| (Arc::unwrap_or_clone(stored.manifest), stored.version));
+        self.swap_manifest(stored, check, change).await
+    }
+
+    pub(crate) async fn read_versioned_manifest(
+        &self,
+    ) -> Result<Option<(Manifest, Version)>, StorageError> {
+        (self.read_object(&self.format_key("manifest"), Priority::Commit)).await
+    }
+
+    /// Like `replace_manifest_if`, with the result of an earlier read or write in place of the first read.
+    pub(crate) async fn swap_manifest<F: Future<Output = Result<(), StorageError>>>(
+        &self,
+        mut stored: Option<(Manifest, Version)>,
+        check: impl Fn() -> F,
+        change: impl Fn(Option<Manifest>) -> Result<Manifest, StorageError>,
+    ) -> Result<(Manifest, Version), StorageError> {
         let key = self.format_key("manifest");
         loop {
-            let (current, version) = (self.read_changed_manifest(known.clone(), Priority::Commit))
-                .await?
-                .map(|stored| (Arc::unwrap_or_clone(stored.manifest), stored.version))
-                .unzip();
+            let (current, version) = stored.unzip();
             check().await?;
             let revision = current.as_ref().map_or(1, |manifest| manifest.revision + 1);
             let manifest = Manifest {
@@ -349,13 +364,12 @@ impl TenantBucket {
             };
             // No reader could open the tenant again if an invalid manifest were stored.
             manifest.validate()?;
-            if let Some(version) = self
-                .store
-                .replace(&key, manifest.encode(), version.as_ref(), Priority::Commit)
-                .await?
-            {
+            let write =
+                (self.store).replace(&key, manifest.encode(), version.as_ref(), Priority::Commit);
+            if let Some(version) = write.await? {
                 return Ok((manifest, version));
             }
+            stored = self.read_versioned_manifest().await?;
         }
     }
 

@@ -3,7 +3,7 @@
 //! A creation first reserves the name with a pending manifest. That keeps collection away from its
 //! uploads and pins, and lets a later creation of the same name supersede one that died.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
+use std::{fs::File, future::ready, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use pagefill_format::{
@@ -12,7 +12,7 @@ use pagefill_format::{
     btree::{DATABASE_HEADER_BYTES, DatabaseHeader, create_empty_database},
 };
 use pagefill_scratch::VerifiedFile;
-use pagefill_store::{Priority, Store};
+use pagefill_store::{Priority, Store, Version};
 
 use crate::{
     BackupReport, Layer, LayerStack, MEMBER_RECORD_PREFIX, Progress, StorageError, TenantBucket,
@@ -97,16 +97,43 @@ async fn report_successor(bucket: &TenantBucket) -> StorageError {
 /// Returns whether the name has any log record. An interrupted copy can lack the first one.
 async fn has_records(bucket: &TenantBucket) -> Result<bool, StorageError> {
     let pages = bucket.list_record_entries(Position::default()..END_OF_LOG, Priority::Commit);
-    pages
-        .try_any(|records| std::future::ready(!records.is_empty()))
-        .await
+    pages.try_any(|records| ready(!records.is_empty())).await
+}
+
+/// What a reservation needs to know about a name.
+pub(crate) struct NameState {
+    has_log: bool,
+    manifest: Option<(Manifest, Version)>,
+}
+
+impl NameState {
+    /// Takes one round trip, and changes nothing.
+    pub async fn read(bucket: &TenantBucket) -> Result<Self, StorageError> {
+        let (has_log, mut manifest, ()) = tokio::try_join!(
+            biased;
+            has_records(bucket),
+            bucket.read_versioned_manifest(),
+            check_server_release(&bucket.store),
+        )?;
+        // A concurrent creation writes its manifest before any record.
+        if has_log && manifest.is_none() {
+            manifest = bucket.read_versioned_manifest().await?;
+        }
+        Ok(Self { has_log, manifest })
+    }
 }
 
 /// Reserves the name, and returns the new tenant's initial log state.
 pub(crate) async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, StorageError> {
-    // This precedes the read of the manifest, which a concurrent creation writes before any record.
-    let (has_log, ()) =
-        tokio::try_join!(biased; has_records(bucket), check_server_release(&bucket.store))?;
+    let name_state = NameState::read(bucket).await?;
+    Ok(write_reservation(bucket, name_state).await?.0.state)
+}
+
+/// Returns the pending manifest.
+pub(crate) async fn write_reservation(
+    bucket: &TenantBucket,
+    NameState { has_log, manifest }: NameState,
+) -> Result<(Manifest, Version), StorageError> {
     let create_pending = |previous: Option<Manifest>| {
         let (epoch, previous) = match previous {
             // The new tenant would replay that log, and collect its layers.
@@ -144,13 +171,40 @@ pub(crate) async fn reserve_name(bucket: &TenantBucket) -> Result<LogState, Stor
             ..previous
         })
     };
-    match bucket.replace_manifest(create_pending).await {
+    let reserve = |stored| bucket.swap_manifest(stored, || ready(Ok(())), create_pending);
+    match reserve(manifest).await {
         Err(StorageError::TenantExists(_)) if finish_deletion(bucket).await? => {
-            bucket.replace_manifest(create_pending).await
+            reserve(bucket.read_versioned_manifest().await?).await
         }
         result => result,
     }
-    .map(|manifest| manifest.state)
+}
+
+/// A tenant that is active, and still has the sweep request of its creation.
+#[must_use]
+pub struct CreatedTenant {
+    bucket: TenantBucket,
+    manifest: Manifest,
+    pub report: BackupReport,
+}
+
+impl CreatedTenant {
+    /// Takes two round trips, for which the tenant's clients need not wait. If this fails or never
+    /// runs, the next sweep withdraws the request.
+    pub async fn withdraw_sweep_request(self) -> BackupReport {
+        _ = withdraw_sweep_request(&self.bucket, &self.manifest).await;
+        self.report
+    }
+}
+
+/// Writes the boot pack, and lists the name. The name must have a sweep request.
+pub(crate) async fn prepare_activation(
+    bucket: &TenantBucket,
+    first_epoch: Epoch,
+    stack: &LayerStack,
+) -> Result<(), StorageError> {
+    let boot_pack = bucket.write_boot_pack(&stack.layers);
+    tokio::try_join!(biased; boot_pack, bucket.register(first_epoch)).map(drop)
 }
 
 /// Creates a tenant from the layers that `build_layers` uploads or pins in the given epoch.
@@ -159,17 +213,29 @@ pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageE
     bucket: &TenantBucket,
     build_layers: impl FnOnce(Epoch) -> F,
     complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
-) -> Result<BackupReport, StorageError> {
-    let reserved = reserve_name(bucket).await?;
-    let first_epoch = reserved.first_epoch;
+) -> Result<CreatedTenant, StorageError> {
+    let reservation = write_reservation(bucket, NameState::read(bucket).await?).await?;
+    let first_epoch = reservation.0.state.first_epoch;
     let prepare = async {
         // If this process dies, a sweep deletes its uploads and releases its pins.
         let ((), stack) =
             tokio::try_join!(biased; bucket.request_sweep(), build_layers(first_epoch))?;
-        tokio::try_join!(biased; bucket.write_boot_pack(&stack.layers), bucket.register(first_epoch))?;
+        prepare_activation(bucket, first_epoch, &stack).await?;
         Ok(stack)
     };
-    let stack = match prepare.await {
+    finish_creation(bucket, reservation, prepare.await, complete_manifest).await
+}
+
+/// Activates the tenant with `prepared_stack`, or ends `reservation` if that is an error.
+pub(crate) async fn finish_creation(
+    bucket: &TenantBucket,
+    reservation: (Manifest, Version),
+    prepared_stack: Result<LayerStack, StorageError>,
+    complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+) -> Result<CreatedTenant, StorageError> {
+    let reserved = reservation.0.state.clone();
+    let first_epoch = reserved.first_epoch;
+    let stack = match prepared_stack {
         Ok(stack) => stack,
         Err(error) => {
             // If this fails as well, the name stays pending, which a later creation supersedes.
@@ -177,31 +243,61 @@ pub(crate) async fn create_tenant<F: Future<Output = Result<LayerStack, StorageE
             return Err(error);
         }
     };
-    if let Err(error) = activate_tenant(bucket, first_epoch, &stack, complete_manifest).await {
-        // The activation may have been applied, or still be in flight. A tombstone would fence it.
-        let read_outcome = async {
-            write_tombstone(bucket, &reserved).await?;
-            bucket.read_existing_manifest(Priority::Commit).await
-        };
-        let manifest = (read_outcome.await).map_err(|cause| StorageError::CreationUnknown {
-            tenant: bucket.tenant.clone(),
-            cause: cause.into(),
-        })?;
-        if (manifest.lifecycle, manifest.state.first_epoch)
-            != (TenantLifecycle::Active, first_epoch)
-        {
-            return Err(match error {
-                StorageError::CreationSuperseded(_) => report_successor(bucket).await,
-                error => error,
-            });
+    let activation = write_activation(
+        bucket,
+        Some(reservation),
+        first_epoch,
+        &stack,
+        complete_manifest,
+    );
+    let manifest = match activation.await {
+        Ok(manifest) => manifest,
+        Err(error) => {
+            // The activation may have been applied, or still be in flight. A tombstone would fence it.
+            let read_outcome = async {
+                write_tombstone(bucket, &reserved).await?;
+                bucket.read_existing_manifest(Priority::Commit).await
+            };
+            let manifest = (read_outcome.await).map_err(|cause| StorageError::CreationUnknown {
+                tenant: bucket.tenant.clone(),
+                cause: cause.into(),
+            })?;
+            if (manifest.lifecycle, manifest.state.first_epoch)
+                != (TenantLifecycle::Active, first_epoch)
+            {
+                return Err(match error {
+                    StorageError::CreationSuperseded(_) => report_successor(bucket).await,
+                    error => error,
+                });
+            }
+            manifest
         }
-    }
-    Ok(BackupReport::new(&stack))
+    };
+    Ok(CreatedTenant {
+        bucket: bucket.clone(),
+        manifest,
+        report: BackupReport::new(&stack),
+    })
 }
 
 /// Returns the active manifest, also if another process with the same `first_epoch` has activated it.
 pub(crate) async fn activate_tenant(
     bucket: &TenantBucket,
+    first_epoch: Epoch,
+    stack: &LayerStack,
+    complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+) -> Result<Manifest, StorageError> {
+    let stored = bucket.read_versioned_manifest().await?;
+    let manifest = write_activation(bucket, stored, first_epoch, stack, complete_manifest).await?;
+    // If this fails, the next sweep withdraws the request.
+    _ = withdraw_sweep_request(bucket, &manifest).await;
+    Ok(manifest)
+}
+
+/// `stored` is the manifest as it was last read or written.
+async fn write_activation(
+    bucket: &TenantBucket,
+    mut stored: Option<(Manifest, Version)>,
     first_epoch: Epoch,
     stack: &LayerStack,
     complete_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
@@ -226,15 +322,17 @@ pub(crate) async fn activate_tenant(
             complete_manifest(manifest)
         }
     };
-    let manifest = loop {
-        let manifest = bucket.update_manifest(&activate).await?;
-        if manifest.lifecycle == TenantLifecycle::Active {
-            break manifest;
-        }
+    let change = |manifest: Option<Manifest>| {
+        let mut manifest = manifest.ok_or_else(|| bucket.report_missing_manifest())?;
+        activate(&mut manifest).map(|()| manifest)
     };
-    // If this fails, the next sweep withdraws the request.
-    _ = withdraw_sweep_request(bucket, &manifest).await;
-    Ok(manifest)
+    loop {
+        let (manifest, version) = (bucket.swap_manifest(stored, || ready(Ok(())), change)).await?;
+        if manifest.lifecycle == TenantLifecycle::Active {
+            return Ok(manifest);
+        }
+        stored = Some((manifest, version));
+    }
 }
 
 async fn import_file(
@@ -244,7 +342,7 @@ async fn import_file(
     path: &Path,
     settings: InitialSettings,
     progress: Progress<'_>,
-) -> Result<BackupReport, StorageError> {
+) -> Result<CreatedTenant, StorageError> {
     let reject = |cause: FormatError| StorageError::File {
         path: path.display().to_string(),
         cause: cause.to_string(),
@@ -305,15 +403,16 @@ pub async fn import_database(
         return create_empty_tenant(store, tenant).await;
     }
     let bucket = TenantBucket::new(store, tenant);
-    import_file(
+    let settings = InitialSettings::default();
+    let import = import_file(
         &bucket,
         file.into(),
         metadata.len(),
         path,
-        InitialSettings::default(),
+        settings,
         progress,
-    )
-    .await
+    );
+    Ok(import.await?.withdraw_sweep_request().await)
 }
 
 /// Like `import_database`, for a database in `TMPDIR`.
@@ -323,16 +422,18 @@ pub async fn import_temporary_database(
     file: Arc<VerifiedFile>,
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
-    import_temporary_file(store, tenant, file, InitialSettings::default(), progress).await
+    let import = import_temporary_file(store, tenant, file, InitialSettings::default(), progress);
+    Ok(import.await?.withdraw_sweep_request().await)
 }
 
-async fn import_temporary_file(
+/// An empty `file` stands for an empty database.
+pub async fn import_temporary_file(
     store: &Store,
     tenant: &TenantName,
     file: Arc<VerifiedFile>,
     settings: InitialSettings,
     progress: Progress<'_>,
-) -> Result<BackupReport, StorageError> {
+) -> Result<CreatedTenant, StorageError> {
     let directory = std::env::temp_dir();
     if file.get_length() == 0 {
         (file.append(&create_empty_database())).map_err(StorageError::for_path(&directory))?;
@@ -345,14 +446,15 @@ pub async fn create_empty_tenant(
     store: &Store,
     tenant: &TenantName,
 ) -> Result<BackupReport, StorageError> {
-    create_empty_tenant_with_settings(store, tenant, InitialSettings::default()).await
+    let creation = create_empty_tenant_with_settings(store, tenant, InitialSettings::default());
+    Ok(creation.await?.withdraw_sweep_request().await)
 }
 
 pub async fn create_empty_tenant_with_settings(
     store: &Store,
     tenant: &TenantName,
     settings: InitialSettings,
-) -> Result<BackupReport, StorageError> {
+) -> Result<CreatedTenant, StorageError> {
     let file = VerifiedFile::new(create_unlinked_file(&std::env::temp_dir()).await?);
     import_temporary_file(store, tenant, file.into(), settings, &|_, _| {}).await
 }

@@ -1,15 +1,20 @@
 //! Creates a tenant that shares the layers of another.
 
-use std::{collections::BTreeMap, sync::OnceLock};
+use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use pagefill_format::{Epoch, ForkPin, LayerDescriptor, LayerId, Manifest, TenantName};
 use pagefill_store::{Priority, Store};
 use parking_lot::Mutex;
 
 use crate::{
-    BackupReport, InitialSettings, Layer, LayerStack, RestoreTarget, StorageError, TenantBucket,
-    creation::create_tenant, history::History, reachability::Reachability,
-    restore::retry_collected, restore_plan::RestorePlan,
+    BackupReport, CreatedTenant, InitialSettings, Layer, LayerStack, Log, OwnerLink, RestoreTarget,
+    StorageError, TenantBucket,
+    creation::{NameState, finish_creation, prepare_activation, write_reservation},
+    history::History,
+    reachability::Reachability,
+    restore::retry_collected,
+    restore_plan::RestorePlan,
 };
 
 /// Returns, for each tenant that stores some of `layers` for `fork`, the pin that keeps them.
@@ -47,6 +52,41 @@ async fn pin_layers(origin: TenantBucket, pin: ForkPin) -> Result<(), StorageErr
     origin.update_manifest(add_pin).await.map(drop)
 }
 
+/// Does all that precedes the activation of the fork in `bucket`, and returns its layers.
+async fn prepare_fork(
+    bucket: &TenantBucket,
+    fork_epoch: Epoch,
+    history: History,
+    target: RestoreTarget,
+) -> Result<LayerStack, StorageError> {
+    let source = history.bucket.tenant.clone();
+    let plan = RestorePlan::new(history, target).await?;
+    let mut state = plan.merge_commits(bucket, fork_epoch).await?;
+    let (txid, page_size) = (state.txid, state.stack.page_size);
+    for layer in &mut state.stack.layers {
+        let mut descriptor = layer.descriptor.clone();
+        if descriptor.origin.is_none() && layer.get_tenant() == &source {
+            descriptor.origin = Some(source.clone());
+            let trailer = Some(&layer.trailer);
+            *layer = Layer::load(bucket, page_size, &descriptor, trailer, Priority::Commit).await?;
+        }
+    }
+    let descriptors = state.stack.layers.iter().map(|layer| &layer.descriptor);
+    let pins = (group_pins(&bucket.tenant, fork_epoch, descriptors).into_iter())
+        .map(|(origin, pin)| pin_layers(TenantBucket::new(&bucket.store, &origin), pin));
+    let upload = async {
+        let stack = state.upload(txid).await?;
+        prepare_activation(bucket, fork_epoch, &stack).await?;
+        Ok(stack)
+    };
+    // A failure cancels nothing, so that no write is in flight when a tombstone follows.
+    let (pin_results, stack) = tokio::join!(biased; join_all(pins), upload);
+    pin_results
+        .into_iter()
+        .collect::<Result<(), _>>()
+        .and(stack)
+}
+
 /// Creates `tenant` at a restore point of `source`. It shares the source's layers and copies only
 /// the small commits that were still in the log. It has the source's present durability level.
 pub async fn fork_tenant(
@@ -55,76 +95,73 @@ pub async fn fork_tenant(
     tenant: &TenantName,
     target: RestoreTarget,
 ) -> Result<BackupReport, StorageError> {
-    fork_tenant_with_settings(store, source, tenant, target, InitialSettings::default()).await
+    let settings = InitialSettings::default();
+    let fork = fork_tenant_with_settings(store, source, tenant, target, settings, None);
+    Ok(fork.await?.withdraw_sweep_request().await)
 }
 
+/// Takes six round trips to the store if the source's log is short, at any depth of forks.
 pub async fn fork_tenant_with_settings(
     store: &Store,
     source: &TenantName,
     tenant: &TenantName,
     target: RestoreTarget,
     settings: InitialSettings,
-) -> Result<BackupReport, StorageError> {
-    let (source, bucket) = (
-        &TenantBucket::new(store, source),
-        &TenantBucket::new(store, tenant),
-    );
-    source.read_active_manifest(Priority::Commit).await?;
-    let build_layers = |fork_epoch, history, target| async move {
-        let plan = RestorePlan::new(history, target).await?;
-        let state = plan.merge_commits(bucket, fork_epoch).await?;
-        let txid = state.txid;
-        let LayerStack {
-            page_size,
-            mut layers,
-        } = state.upload(txid).await?;
-        for layer in &mut layers {
-            let mut descriptor = layer.descriptor.clone();
-            if descriptor.origin.is_none() && layer.get_tenant() == &source.tenant {
-                descriptor.origin = Some(source.tenant.clone());
-                let trailer = Some(&layer.trailer);
-                *layer =
-                    Layer::load(bucket, page_size, &descriptor, trailer, Priority::Commit).await?;
-            }
-        }
-        let descriptors = layers.iter().map(|layer| &layer.descriptor);
-        for (origin, pin) in group_pins(tenant, fork_epoch, descriptors) {
-            pin_layers(TenantBucket::new(store, &origin), pin).await?;
-        }
-        Ok::<_, StorageError>(LayerStack { page_size, layers })
+    owner_link: Option<&dyn OwnerLink>,
+) -> Result<CreatedTenant, StorageError> {
+    let bucket = &TenantBucket::new(store, tenant);
+    let open_source = || Log::open(TenantBucket::new(store, source), Priority::Commit);
+    let (log, name_state) = tokio::try_join!(biased; open_source(), NameState::read(bucket))?;
+    let reserve = async {
+        let reservation = write_reservation(bucket, name_state).await?;
+        // If this process dies, a sweep deletes its uploads and releases its pins.
+        Ok::<_, StorageError>((reservation, bucket.request_sweep().await))
     };
-    let durability = &Mutex::default();
+    let read_history = async { Ok(History::read_from_floor(&log, target, owner_link).await) };
+    let ((reservation, sweep_request), history) = tokio::try_join!(biased; reserve, read_history)?;
+    let fork_epoch = reservation.0.state.first_epoch;
     // The first epoch distinguishes the tenants that have had the source's name.
-    let read_history = |target| async move {
-        let (log, history) = History::read_log(source, target).await?;
+    let initial_state = &log.lock_head().state.clone();
+    let initial_txid = history.as_ref().ok().map(|history| history.timeline.txid);
+    let initial_history = &Mutex::new(Some(history));
+    let durability = &Mutex::new(initial_state.durability);
+    let reread_history = |target| async move {
+        let log = open_source().await?;
+        let history = History::read_from_floor(&log, target, owner_link).await?;
         let state = &log.lock_head().state;
         *durability.lock() = state.durability;
         Ok::<_, StorageError>((state.first_epoch, history))
     };
-    let initial_head = &OnceLock::new();
-    let run_attempt = |fork_epoch| async move {
-        let (first_epoch, history) = read_history(target).await?;
-        let (initial_first_epoch, initial_txid) =
-            *initial_head.get_or_init(|| (first_epoch, history.timeline.txid));
+    let run_attempt = || async move {
+        let unused_history = initial_history.lock().take();
+        let history = match unused_history {
+            Some(history) => history?,
+            None => reread_history(target).await?.1,
+        };
         let is_head = matches!(target, RestoreTarget::Latest | RestoreTarget::Shipped);
-        let error = match build_layers(fork_epoch, history, target).await {
+        let error = match prepare_fork(bucket, fork_epoch, history, target).await {
             Err(error) if is_head && error.is_object_missing() => error,
             result => return result,
         };
         // Each compaction of a busy source releases a layer of its head. Once the floor has passed the
         // initial head, that is reached from a stored restore point, whose layers stay for the retention.
-        let target = RestoreTarget::Txid(initial_txid);
-        match read_history(target).await {
-            Ok((first_epoch, history)) if first_epoch == initial_first_epoch => {
-                (build_layers(fork_epoch, history, target).await).or(Err(error))
+        let Some(target) = initial_txid.map(RestoreTarget::Txid) else {
+            return Err(error);
+        };
+        match reread_history(target).await {
+            Ok((first_epoch, history)) if first_epoch == initial_state.first_epoch => {
+                (prepare_fork(bucket, fork_epoch, history, target).await).or(Err(error))
             }
             _ => Err(error),
         }
     };
-    let build_layers = |fork_epoch| retry_collected(move || run_attempt(fork_epoch));
+    let stack = match sweep_request {
+        Ok(()) => retry_collected(run_attempt).await,
+        Err(error) => Err(error),
+    };
     let apply_settings = |manifest: &mut Manifest| {
         manifest.state.durability = *durability.lock();
         settings.apply_to_manifest(manifest)
     };
-    create_tenant(bucket, build_layers, apply_settings).await
+    finish_creation(bucket, reservation, stack, apply_settings).await
 }

@@ -2,11 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
-use pagefill_format::{DeletedTenant, EpochEnd, Manifest, Position, Timeline};
+use futures::{TryStreamExt, future::BoxFuture};
+use pagefill_format::{DeletedTenant, EpochEnd, Manifest, Position, TenantName, Timeline};
 use pagefill_store::Priority;
 
 use crate::{LayerStack, Log, RestoreTarget, StorageError, TenantBucket, reachability::END_OF_LOG};
+
+/// A server's direct way to a tenant's owner, which is about a second faster than a notice in the bucket.
+pub trait OwnerLink: Sync {
+    /// Returns true if every commit that was acknowledged before the call is in the bucket.
+    fn ship_commits<'a>(&'a self, tenant: &'a TenantName) -> BoxFuture<'a, bool>;
+}
 
 /// A tenant's timeline, with what is needed to replay it.
 #[derive(Clone)]
@@ -39,24 +45,40 @@ impl History {
         target: RestoreTarget,
     ) -> Result<(Log, Self), StorageError> {
         let log = Log::open(bucket.clone(), Priority::Commit).await?;
-        match (read_to_listed_end(&log).await, target) {
+        let history = Self::read_from_floor(&log, target, None).await?;
+        Ok((log, history))
+    }
+
+    /// Like `read`, for a log that has just been opened.
+    pub async fn read_from_floor(
+        log: &Log,
+        target: RestoreTarget,
+        owner_link: Option<&dyn OwnerLink>,
+    ) -> Result<Self, StorageError> {
+        match (read_to_listed_end(log).await, target) {
             // A state before a lost record is still exact.
             (Err(StorageError::LogGap { txid, .. }), RestoreTarget::Txid(target))
                 if target <= txid => {}
             (result, _) => result?,
         }
-        let mut history = Self::from_log(&log)?;
+        let mut history = Self::from_log(log)?;
         if history.needs_unshipped_tail(target) {
-            match log.request_shipping().await {
+            let is_shipped = match owner_link {
+                Some(link) if link.ship_commits(&log.bucket.tenant).await => {
+                    log.catch_up(2, Priority::Commit).await.map(|()| true)
+                }
+                _ => log.request_shipping().await,
+            };
+            match is_shipped {
                 Ok(false) => {}
                 Ok(true) => {
-                    history = Self::from_log(&log)?;
+                    history = Self::from_log(log)?;
                     history.may_have_unshipped_tail = false;
                 }
                 Err(error) => tracing::warn!(%error, "cannot ask the owner to ship its commits"),
             }
         }
-        Ok((log, history))
+        Ok(history)
     }
 
     /// Returns the history up to the head of `log`.

@@ -45,14 +45,15 @@ pub use collection::{Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, check_not_copy, end_copy};
 pub use creation::{
-    InitialSettings, create_empty_tenant, create_empty_tenant_with_settings, import_database,
-    import_temporary_database, is_store_in_use,
+    CreatedTenant, InitialSettings, create_empty_tenant, create_empty_tenant_with_settings,
+    import_database, import_temporary_database, import_temporary_file, is_store_in_use,
 };
 pub use cutover_record::{undo_activation, undo_cutover};
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::{fork_tenant, fork_tenant_with_settings};
 pub use frame_run::FrameRun;
+pub use history::OwnerLink;
 pub use image::{plan_reads, upload_layer, write_pages};
 pub use incremental_import::{ChangedFile, IMPORT_RESERVATION_TIMEOUT, IncrementalImport};
 pub use layer::{BlockSource, BulkRead, Layer, SectionDownload, SubtreeExtent};
@@ -63,7 +64,7 @@ pub use log::{
     MEMBER_RECORD_PREFIX, Notice,
 };
 pub use names::{list_all_names, repair_listings};
-pub use restore::{BackupReport, restore_database};
+pub use restore::{BackupReport, restore_database, restore_temporary_database};
 pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
 pub use restore_target::RestoreTarget;
 pub use rollback::PreparedRestore;

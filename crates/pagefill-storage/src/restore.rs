@@ -1,14 +1,16 @@
 //! Eager restore, with no server.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use pagefill_format::{PageSize, TenantName, Txid};
-use pagefill_scratch::VerifiedFile;
+use pagefill_scratch::{TemporarySpace, VerifiedFile};
 use pagefill_store::{Priority, Store};
 
 use crate::{
-    LayerStack, Progress, RestoreTarget, StorageError, TenantBucket, history::History,
-    image::Image, restore_plan::RestorePlan,
+    LayerStack, Log, OwnerLink, Progress, RestoreTarget, StorageError, TenantBucket,
+    history::History,
+    image::{Image, create_unlinked_file},
+    restore_plan::RestorePlan,
 };
 
 /// An attempt fails when the owner compacts and collects a layer before it is read.
@@ -63,7 +65,7 @@ pub async fn restore_database(
     let absolute_path = std::path::absolute(path).map_err(&to_error)?;
     let directory = absolute_path.parent().unwrap_or(&absolute_path);
     retry_collected(|| async {
-        let mut plan = RestorePlan::new(
+        let plan = RestorePlan::new(
             History::read(&TenantBucket::new(store, tenant), target).await?,
             target,
         )
@@ -76,15 +78,7 @@ pub async fn restore_database(
         let file = VerifiedFile::new(output.as_file().try_clone().map_err(&to_error)?);
         let mut image = Image::new(file.into(), path, plan.base.page_size);
         image.starts_writeback = true;
-        // Only stored pages count, so that a damaged manifest cannot fill the disk.
-        let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();
-        let allocation =
-            image.allocate(stored_count.clamp(1, plan.base.get_page_count().max(1).into()) as u32);
-        tokio::try_join!(biased; allocation, image.apply(&plan.base, Priority::Bulk, progress))?;
-        while let Some(batch) = plan.read_batch().await? {
-            image.apply(&batch, Priority::Bulk, &|_, _| {}).await?;
-        }
-        image.check_completeness()?;
+        let report = write_image(plan, image, progress).await?;
         output.as_file().sync_all().map_err(&to_error)?;
         output
             .persist_noclobber(path)
@@ -92,11 +86,54 @@ pub async fn restore_database(
         std::fs::File::open(directory)
             .and_then(|directory| directory.sync_all())
             .map_err(&to_error)?;
-        Ok(BackupReport {
-            txid: plan.get_txid(),
-            page_count: image.page_count,
-            ..BackupReport::new(&plan.base)
-        })
+        Ok(report)
+    })
+    .await
+}
+
+async fn write_image(
+    mut plan: RestorePlan,
+    mut image: Image,
+    progress: Progress<'_>,
+) -> Result<BackupReport, StorageError> {
+    // Only stored pages count, so that a damaged manifest cannot fill the disk.
+    let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();
+    let allocation =
+        image.allocate(stored_count.clamp(1, plan.base.get_page_count().max(1).into()) as u32);
+    tokio::try_join!(biased; allocation, image.apply(&plan.base, Priority::Bulk, progress))?;
+    while let Some(batch) = plan.read_batch().await? {
+        image.apply(&batch, Priority::Bulk, &|_, _| {}).await?;
+    }
+    image.check_completeness()?;
+    Ok(BackupReport {
+        txid: plan.get_txid(),
+        page_count: image.page_count,
+        ..BackupReport::new(&plan.base)
+    })
+}
+
+/// Restores a tenant to an unlinked file in `TMPDIR`, which the returned space accounts for.
+pub async fn restore_temporary_database(
+    bucket: &TenantBucket,
+    target: RestoreTarget,
+    owner_link: &dyn OwnerLink,
+) -> Result<(Arc<VerifiedFile>, TemporarySpace, BackupReport), StorageError> {
+    let directory = &std::env::temp_dir();
+    let to_error = &StorageError::for_path(directory);
+    retry_collected(|| async move {
+        let log = Log::open(bucket.clone(), Priority::Commit).await?;
+        let history = History::read_from_floor(&log, target, Some(owner_link)).await?;
+        let latest_page_count = history.stack.get_page_count();
+        let plan = RestorePlan::new(history, target).await?;
+        let page_size = plan.base.page_size;
+        let estimated_page_count = plan.base.get_page_count().max(latest_page_count);
+        let mut space = TemporarySpace::new(bucket.tenant.as_str().into());
+        (space.extend_to(page_size.to_byte_count(estimated_page_count))).map_err(to_error)?;
+        let file = Arc::new(VerifiedFile::new(create_unlinked_file(directory).await?));
+        let image = Image::new(file.clone(), directory, page_size);
+        let report = write_image(plan, image, &|_, _| {}).await?;
+        space.extend_to(file.get_length()).map_err(to_error)?;
+        Ok((file, space, report))
     })
     .await
 }

@@ -216,7 +216,7 @@ impl RestorePlan {
 pub(crate) struct MergedState {
     bucket: TenantBucket,
     epoch: Epoch,
-    stack: LayerStack,
+    pub stack: LayerStack,
     unmerged: Option<Image>,
     pub txid: Txid,
 }

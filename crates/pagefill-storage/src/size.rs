@@ -5,10 +5,11 @@ use std::collections::HashMap;
 use pagefill_format::{LayerDescriptor, Manifest, TenantLifecycle};
 use pagefill_store::Priority;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{LogHead, StorageError, TenantBucket};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantSize {
     /// The size of the database file, to which the quota applies.
     pub database_bytes: u64,

@@ -63,5 +63,6 @@ pub async fn undelete_tenant(
         record_discontinuity(manifest, discontinuity);
         Ok(())
     };
-    create_tenant(bucket, build_layers, adopt_timeline).await
+    let created = create_tenant(bucket, build_layers, adopt_timeline).await?;
+    Ok(created.withdraw_sweep_request().await)
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use pagefill_format::TenantName;
 use pagefill_server::{Claims, KeyFile, Permission};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -14,6 +15,16 @@ use crate::token::compute_expiry;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long enough for a drain and for clock skew.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+/// For the upload or download of a database.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+
+/// An error response of the admin API.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct ServerError {
+    pub status: StatusCode,
+    message: String,
+}
 
 #[derive(Args, Default)]
 pub struct AdminOptions {
@@ -77,6 +88,25 @@ impl AdminOptions {
             .await?)
     }
 
+    /// Sends a request for the database of `tenant`. `attach_body` is called for each attempt.
+    pub async fn send_transfer(
+        &self,
+        method: Method,
+        tenant: &TenantName,
+        query: &[(&str, serde_json::Value)],
+        attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response> {
+        let mut url = self.build_url(&["tenants", tenant.as_str(), "database"])?;
+        for (name, value) in query {
+            let text = value.as_str().map_or(value.to_string(), str::to_owned);
+            url.query_pairs_mut().append_pair(name, &text);
+        }
+        let client = self.build_http_client()?;
+        let build_request = || attach_body(client.request(method.clone(), url.clone()));
+        self.execute_with_timeout(build_request, TRANSFER_TIMEOUT)
+            .await
+    }
+
     fn build_request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
         Ok(self
             .build_http_client()?
@@ -84,10 +114,20 @@ impl AdminOptions {
     }
 
     async fn execute(&self, request: RequestBuilder) -> Result<Response> {
-        let mut tokens = self.list_tokens()?.into_iter();
+        let build_request = || request.try_clone().expect("the body is no stream");
+        self.execute_with_timeout(build_request, REQUEST_TIMEOUT)
+            .await
+    }
+
+    async fn execute_with_timeout(
+        &self,
+        build_request: impl Fn() -> RequestBuilder,
+        timeout: Duration,
+    ) -> Result<Response> {
+        let mut tokens = self.list_tokens(timeout)?.into_iter();
         // During a rotation the server may have loaded only some keys of the file.
         let response = loop {
-            let mut request = request.try_clone().expect("the body is no stream");
+            let mut request = build_request().timeout(timeout);
             if let Some(token) = tokens.next() {
                 request = request.bearer_auth(token);
             }
@@ -105,7 +145,10 @@ impl AdminOptions {
             _ if body["code"] == "AUTH_JWT_REQUIRED" => {
                 bail!("the server requires --token or --key-file")
             }
-            Some(message) => bail!("{message}"),
+            Some(message) => bail!(ServerError {
+                status,
+                message: message.to_owned()
+            }),
             None => bail!("--url answered with status {status}; is it a pagefill server?"),
         }
     }
@@ -137,9 +180,7 @@ impl AdminOptions {
     }
 
     fn build_http_client(&self) -> Result<reqwest::Client> {
-        let mut builder = reqwest::Client::builder()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(REQUEST_TIMEOUT);
+        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &self.tls_ca {
             let pem =
                 std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -148,7 +189,7 @@ impl AdminOptions {
         Ok(builder.build()?)
     }
 
-    fn list_tokens(&self) -> Result<Vec<String>> {
+    fn list_tokens(&self, lifetime: Duration) -> Result<Vec<String>> {
         let (None, Some(key_path)) = (&self.token, &self.key_file) else {
             return Ok(self
                 .token
@@ -158,7 +199,7 @@ impl AdminOptions {
         };
         let claims = Claims {
             admin_permission: Some(Permission::ReadWrite),
-            expiry_unix_seconds: Some(compute_expiry(REQUEST_TIMEOUT)),
+            expiry_unix_seconds: Some(compute_expiry(lifetime)),
             ..Claims::default()
         };
         let keys = KeyFile::new(key_path).read_keys()?;

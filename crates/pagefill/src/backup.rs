@@ -1,4 +1,4 @@
-//! The commands that work on the bucket alone: `restore`, `fork` and `verify`.
+//! The commands that need no server: `restore`, `fork` and `verify`.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -17,7 +17,9 @@ use pagefill_storage::{
 use pagefill_store::{Priority, Store, StoreOptions, Tuning};
 use serde_json::json;
 
+use crate::destination::Destination;
 use crate::output::{create_progress_bar, format_bytes, print_result};
+use crate::provision;
 use crate::target::BackupTargetOptions;
 
 const VERIFY_CONCURRENCY: usize = 16;
@@ -83,7 +85,7 @@ pub struct RestoreArgs {
     target: BackupTargetOptions,
 
     #[command(flatten)]
-    options: BackupOptions,
+    destination: Destination,
 }
 
 impl RestoreArgs {
@@ -92,7 +94,7 @@ impl RestoreArgs {
             tenant,
             file,
             target,
-            options,
+            destination,
         } = self;
         // SQLite would apply a stale log or journal to the restored file and corrupt it.
         for path in FILE_SUFFIXES.map(|suffix| append_suffix(&file, suffix)) {
@@ -102,6 +104,13 @@ impl RestoreArgs {
                 path.display()
             );
         }
+        let options = match destination {
+            Destination::Store(options) => options,
+            Destination::Server(admin) => {
+                let target = target.list_parameters()?;
+                return provision::download_database(&admin, &tenant, &file, &target).await;
+            }
+        };
         let restore = async |store: &Store, progress: Progress<'_>| {
             Ok(restore_database(
                 store,
@@ -128,7 +137,7 @@ pub struct ForkArgs {
     target: BackupTargetOptions,
 
     #[command(flatten)]
-    options: BackupOptions,
+    destination: Destination,
 }
 
 impl ForkArgs {
@@ -137,8 +146,15 @@ impl ForkArgs {
             source,
             tenant,
             target,
-            options,
+            destination,
         } = self;
+        let options = match destination {
+            Destination::Store(options) => options,
+            Destination::Server(admin) => {
+                let target = target.list_parameters()?;
+                return provision::fork_tenant(&admin, &source, &tenant, &target).await;
+            }
+        };
         let fork = async |store: &Store, _: Progress<'_>| {
             check_not_copy(store).await?;
             Ok(fork_tenant(store, &source, &tenant, target.resolve_target(store).await?).await?)

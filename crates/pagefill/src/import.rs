@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -19,9 +19,12 @@ use pagefill_storage::{Progress, StorageError, check_not_copy};
 use pagefill_store::{Credentials, Store, Tuning};
 use serde_json::json;
 
+use crate::admin_client::AdminOptions;
 use crate::backup::BackupOptions;
+use crate::destination::Destination;
 use crate::output::{format_bytes, print_result};
 use crate::process::run_until_signal;
+use crate::provision::upload_database;
 
 #[derive(Args)]
 pub struct ImportArgs {
@@ -73,7 +76,7 @@ pub struct ImportArgs {
     source_options: SourceOptions,
 
     #[command(flatten)]
-    options: BackupOptions,
+    destination: Destination,
 }
 
 #[derive(Args)]
@@ -160,15 +163,20 @@ impl ImportArgs {
         Importer::new(store, activator, method, options, self.jobs, source_count)
     }
 
-    async fn import_all(&self, location: &Path, activator: &Activator<'_>) -> Result<()> {
+    async fn import_all(
+        &self,
+        options: &BackupOptions,
+        location: &Path,
+        activator: &Activator<'_>,
+    ) -> Result<()> {
         let start_time = Instant::now();
-        let store = Store::connect(&self.options.store, Tuning::default())?;
+        let store = Store::connect(&options.store, Tuning::default())?;
         check_not_copy(&store).await?;
         let (access, print_warning) = (self.source_options.to_replica_access(), |message| {
             eprintln!("warning: {message}")
         });
         let sources = (access
-            .list_sources(location, &self.options.store, &print_warning)
+            .list_sources(location, &options.store, &print_warning)
             .await)
             .with_context(|| format!("cannot import {}", location.display()))?;
         let total_count = sources.len();
@@ -218,7 +226,7 @@ impl ImportArgs {
             "imported_count": imported_count, "stored_bytes": stored_bytes,
             "skipped_tenants": skipped_tenants, "failures": failures, "seconds": seconds,
         });
-        print_result(self.options.json, json, text)?;
+        print_result(options.json, json, text)?;
         let failed_count = failures.len();
         ensure!(
             failed_count == 0,
@@ -227,22 +235,45 @@ impl ImportArgs {
         Ok(())
     }
 
+    async fn upload_file(&self, admin: &AdminOptions) -> Result<()> {
+        let (Some(tenant), Some(path)) = (&self.tenant, &self.source) else {
+            bail!("--all needs --store");
+        };
+        ensure!(
+            !(self.follow || self.cutover || path.is_dir() || path.starts_with("s3:")),
+            "--follow, --cutover and a Litestream replica need --store"
+        );
+        let query = [
+            ("rebuild_fts", json!(self.rebuild_fts)),
+            ("accept_unverified_fts", json!(self.accept_unverified_fts)),
+        ];
+        upload_database(admin, tenant, path, self.copy, &query).await
+    }
+
     pub async fn run(self) -> Result<()> {
-        let activator = Activator::new(&self.options.store);
-        let result = run_until_signal(self.import_sources(&activator)).await;
+        let options = match &self.destination {
+            Destination::Store(options) => options,
+            Destination::Server(admin) => return run_until_signal(self.upload_file(admin)).await,
+        };
+        let activator = Activator::new(&options.store);
+        let result = run_until_signal(self.import_sources(options, &activator)).await;
         for (tenant, outcome) in activator.settle_activations().await {
             print_activation_outcome(&tenant, outcome);
         }
         result
     }
 
-    async fn import_sources(&self, activator: &Activator<'_>) -> Result<()> {
+    async fn import_sources(
+        &self,
+        options: &BackupOptions,
+        activator: &Activator<'_>,
+    ) -> Result<()> {
         let (Some(tenant), Some(location)) = (&self.tenant, &self.source) else {
             let location = self.all.as_ref().expect("clap requires --all");
-            return self.import_all(location, activator).await;
+            return self.import_all(options, location, activator).await;
         };
-        let source = (self.source_options.to_replica_access())
-            .resolve_source(location, &self.options.store)?;
+        let source =
+            (self.source_options.to_replica_access()).resolve_source(location, &options.store)?;
         let import = async |store: &Store, progress: Progress<'_>| {
             check_not_copy(store).await?;
             let report_following =
@@ -250,6 +281,6 @@ impl ImportArgs {
             let importer = self.create_importer(store, activator, 1);
             (importer.import_source(tenant, source, progress, report_following)).await
         };
-        self.options.run_operation("Imported", tenant, import).await
+        options.run_operation("Imported", tenant, import).await
     }
 }

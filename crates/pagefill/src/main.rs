@@ -6,6 +6,7 @@ mod backup;
 mod copy;
 mod cutover;
 mod demo;
+mod destination;
 mod dev;
 mod durability;
 mod import;
@@ -17,6 +18,7 @@ mod migrate;
 mod operate;
 mod output;
 mod process;
+mod provision;
 mod proxy;
 mod serve;
 mod settings;
@@ -61,7 +63,7 @@ enum Command {
     Import(import::ImportArgs),
     /// End the writes to a SQLite file, which completes the `import --follow` of its replica
     Cutover(cutover::CutoverArgs),
-    /// Download a tenant to a plain SQLite file, without a server
+    /// Download a tenant to a plain SQLite file
     Restore(backup::RestoreArgs),
     /// Make a writable tenant from a restore point, in time independent of its size
     Fork(backup::ForkArgs),
@@ -149,7 +151,7 @@ impl Command {
             Self::Drain(args) => args.run().await,
             Self::Settings(args) => args.run().await,
             Self::Keygen(args) => args.run(),
-            Self::Token(args) => args.run(),
+            Self::Token(args) => args.run().await,
             Self::Revoke(args) => args.run().await,
             Self::Key(command) => command.run().await,
             Self::ExplainWithViewRowids => {

@@ -119,11 +119,13 @@ impl ServeArgs {
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
+        let max_value_size = self.node.limits.max_value_size;
         let node = Node::start(store, self.node, keys).await?;
         tokio::spawn(reload_on_hangup(hangups, node.clone(), &listener));
         let mut signals = StopSignals::register()?;
 
-        let admin_router = build_admin_router(node.clone(), authenticator.clone(), metrics);
+        let admin_router =
+            build_admin_router(node.clone(), authenticator.clone(), metrics, max_value_size);
         let state = AppState::new(node.clone(), authenticator);
         let router = build_router(state.clone(), admin_router);
         tracing::info!(

@@ -1,11 +1,12 @@
 //! The options that select an earlier state of a tenant.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use pagefill_format::Txid;
 use pagefill_server::TimeArgument;
 use pagefill_storage::RestoreTarget;
 use pagefill_store::Store;
+use serde_json::{Value, json};
 
 /// Returns `text` if it is a valid time. The admin API takes the text, and resolves an age by its own clock.
 fn validate_time(text: &str) -> Result<String> {
@@ -36,6 +37,14 @@ pub struct BackupTargetOptions {
 }
 
 impl BackupTargetOptions {
+    /// Returns the admin API's parameters for this state.
+    pub fn list_parameters(&self) -> Result<Vec<(&'static str, Value)>> {
+        ensure!(!self.shipped, "--shipped needs --store");
+        let txid = self.target.txid.map(|txid| ("txid", json!(txid)));
+        let timestamp = (self.target.timestamp.as_ref()).map(|text| ("timestamp", json!(text)));
+        Ok(txid.into_iter().chain(timestamp).collect())
+    }
+
     pub async fn resolve_target(&self, store: &Store) -> Result<RestoreTarget> {
         Ok(match (self.target.txid, &self.target.timestamp) {
             (Some(txid), _) => RestoreTarget::Txid(txid),

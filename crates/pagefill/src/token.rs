@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
 use pagefill_cluster::KeyStatus;
@@ -127,6 +127,8 @@ impl RevokeArgs {
 }
 
 #[derive(Args)]
+#[command(mut_arg("key_file", |arg| arg.required_unless_present("url")
+    .help("Cluster key from `pagefill keygen`; without it, the server at --url issues the token")))]
 pub struct TokenArgs {
     /// Tenant on which the token may run SQL
     #[arg(required_unless_present = "admin")]
@@ -144,34 +146,43 @@ pub struct TokenArgs {
     #[arg(long, value_name = "DURATION")]
     expires_in: Option<humantime::Duration>,
 
-    /// Cluster key from `pagefill keygen`
-    #[arg(long, env = "PAGEFILL_KEY_FILE", value_name = "FILE")]
-    key_file: PathBuf,
-
-    /// Print JSON with the token and its claims
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    options: AdminOptions,
 }
 
 impl TokenArgs {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
+        let issued = match (&self.options.key_file, &self.tenant) {
+            (Some(key_path), _) => self.sign_token(key_path)?,
+            (None, Some(tenant)) => {
+                let expires_in = self.expires_in.map(|lifetime| lifetime.to_string());
+                let body = json!({"read_only": self.read_only, "expires_in": expires_in});
+                let segments = ["tenants", tenant.as_str(), "tokens"];
+                (self.options.send_json(Method::POST, &segments, body)).await?
+            }
+            (None, None) => bail!("--admin needs --key-file"),
+        };
+        let token = issued["token"]
+            .as_str()
+            .context("the response has no token")?;
+        print_result(self.options.json, issued.clone(), token)
+    }
+
+    fn sign_token(&self, key_path: &Path) -> Result<serde_json::Value> {
         let permission = if self.read_only {
             Permission::ReadOnly
         } else {
             Permission::ReadWrite
         };
         let claims = Claims {
-            tenant: self.tenant.map(|tenant| tenant.to_string()),
+            tenant: self.tenant.as_ref().map(|tenant| tenant.to_string()),
             tenant_permission: (!self.admin).then_some(permission),
             admin_permission: self.admin.then_some(permission),
             expiry_unix_seconds: self.expires_in.map(|lifetime| compute_expiry(*lifetime)),
             issued_at_unix_seconds: Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1000.0),
         };
-        let token = KeyFile::new(&self.key_file).read_keys()?[0].sign_token(&claims)?;
-        if self.json {
-            return print_line(json!({"token": token, "claims": claims}));
-        }
-        print_line(token)
+        let token = KeyFile::new(key_path).read_keys()?[0].sign_token(&claims)?;
+        Ok(json!({"token": token, "claims": claims}))
     }
 }
 

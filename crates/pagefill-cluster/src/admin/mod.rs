@@ -3,6 +3,7 @@
 pub(crate) mod drain;
 mod health_report;
 pub(crate) mod owner_operations;
+mod provisioning;
 mod restore;
 pub(crate) mod servers;
 pub(crate) mod slow_server;

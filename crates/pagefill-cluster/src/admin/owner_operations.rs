@@ -63,6 +63,7 @@ impl OwnerOperations {
                 Operation::Checkpoint => replica.volume.checkpoint_fully(READER_TIMEOUT).await?,
                 Operation::Compact => compact(CompactionGoal::ChangeFiles).await?,
                 Operation::Snapshot => compact(CompactionGoal::Snapshot).await?,
+                Operation::Ship => {}
                 Operation::Gc => _ = owner.collect_garbage().await?,
                 Operation::PauseFill => owner.pause_fill().await,
                 Operation::ResumeFill => _ = owner.get_fill().is_paused.send_replace(false),

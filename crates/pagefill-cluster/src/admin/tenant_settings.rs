@@ -6,10 +6,7 @@ use futures::future::join_all;
 use pagefill_format::{
     CpuQuota, NodeIdentity, Ownership, StandbyCachePercent, StatementTimeout, TenantName,
 };
-use pagefill_storage::{
-    COLLECTION_GRACE, InitialSettings, Log, RestoreTarget, StorageError, TenantBucket,
-    create_empty_tenant_with_settings, fork_tenant_with_settings,
-};
+use pagefill_storage::{COLLECTION_GRACE, InitialSettings, Log, StorageError, TenantBucket};
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -64,11 +61,8 @@ impl TenantCommands {
         Ok(())
     }
 
-    /// Creates `tenant`, empty or as a fork of `seed`. No request finds it without `settings`.
-    pub async fn create_configured_tenant(
+    pub async fn check_initial_settings(
         &self,
-        tenant: &TenantName,
-        seed: Option<&(TenantName, RestoreTarget)>,
         settings: InitialSettings,
     ) -> Result<(), RequestError> {
         check_size_quota(settings.size_quota_bytes)?;
@@ -78,15 +72,6 @@ impl TenantCommands {
             .await?;
         self.check_write_version("statement_timeout", settings.statement_timeout.is_some())
             .await?;
-        match seed {
-            Some((source, target)) => {
-                fork_tenant_with_settings(&self.process.store, source, tenant, *target, settings)
-                    .await?
-            }
-            None => {
-                create_empty_tenant_with_settings(&self.process.store, tenant, settings).await?
-            }
-        };
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pagefill_format::{TenantName, Usage};
 use pagefill_storage::{StorageError, TenantBucket, TenantSize, list_existing_tenants, read_usage};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     error::RequestError,
@@ -26,7 +27,7 @@ use crate::{
 const MANIFEST_READ_CONCURRENCY: usize = 128;
 
 /// The value by which a report is sorted, highest first.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::ValueEnum, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum UsageOrder {
     #[default]
@@ -55,8 +56,9 @@ pub struct UsageQuery {
     pub limit: usize,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TenantUsage {
+    #[schema(value_type = String)]
     pub name: TenantName,
     pub request_count: u64,
     pub failed_request_count: u64,
@@ -70,7 +72,7 @@ pub struct TenantUsage {
     pub size: Option<TenantSize>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct UsageReport {
     /// The range that the counts cover, in RFC 3339.
     pub since: String,

@@ -10,6 +10,7 @@ use futures::{
 use pagefill_format::NodeIdentity;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
+use utoipa::ToSchema;
 
 use crate::{
     error::{ErrorKind, RequestError, StartError},
@@ -27,7 +28,7 @@ const KEY_CHECK_DELAY: Duration = Duration::from_millis(200);
 const MEMBER_LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The keys that one server has loaded, newest first, or why they are not known or not reloaded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyStatus {
     pub node_id: String,
     pub key_ids: Vec<String>,

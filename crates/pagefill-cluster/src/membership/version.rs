@@ -11,6 +11,7 @@ use std::sync::{
 use derive_new::new;
 use pagefill_store::{Priority, Store, Version};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     error::{ErrorKind, RequestError, StartError},
@@ -88,7 +89,7 @@ fn find_common_version(listing: &Listing) -> u32 {
     versions.min().unwrap_or_default()
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct VersionStatus {
     pub write_version: u32,
     /// Each registered server's node id and versions.

@@ -48,6 +48,8 @@ pub enum Operation {
     PauseFill,
     ResumeFill,
     SetDurability(Durability),
+    /// Only brings every acknowledged commit to the bucket. Version 3 lacks it.
+    Ship,
 }
 
 /// A client's pipeline.

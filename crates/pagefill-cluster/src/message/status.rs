@@ -7,8 +7,9 @@ use pagefill_format::{
 };
 use pagefill_storage::LogHead;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
+use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TenantState {
     /// No reachable server owns the tenant. Its next request opens it.
@@ -17,7 +18,7 @@ pub enum TenantState {
     Complete,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,
@@ -37,8 +38,9 @@ impl fmt::Display for NodeState {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TenantStatus {
+    #[schema(value_type = String)]
     pub name: TenantName,
     pub owner: Option<String>,
     /// Named once it has loaded its working set.
@@ -46,51 +48,60 @@ pub struct TenantStatus {
     /// Whether a standby, named or still loading, has been sent the hot pages.
     pub standby_has_hot_pages: bool,
     pub witness: Option<String>,
+    #[schema(value_type = String)]
     pub durability: Durability,
     /// Whether commits are acknowledged from the group's disks. At the `replicated` level they go
     /// to the bucket instead while the group does not span three racks.
     pub is_replicating: bool,
+    #[schema(value_type = u64)]
     pub epoch: Epoch,
     /// The newest durable transaction.
+    #[schema(value_type = u64)]
     pub txid: Txid,
     /// The newest transaction in the bucket.
+    #[schema(value_type = u64)]
     pub stored_txid: Txid,
     pub state: TenantState,
     pub page_size: u32,
     pub page_count: u32,
     pub missing_page_count: u32,
+    #[schema(value_type = Option<String>)]
     pub database_path: Option<PathBuf>,
     pub fill_paused: bool,
     pub fill_pages_per_second: f64,
     pub fill_error: Option<String>,
     /// Disk space that the standby uses.
     pub standby_bytes: u64,
-    /// A peer message has it as a tagged field, which version 3 lacks.
+    // A peer message has this and the next two as tagged fields, which version 3 lacks.
     #[serde(
         default,
         serialize_with = "serialize_in_json",
         deserialize_with = "deserialize_from_json"
     )]
+    #[schema(value_type = u8)]
     pub standby_cache_percent: StandbyCachePercent,
-    /// It is a tagged field too.
+    /// In cores.
     #[serde(
         default,
         serialize_with = "serialize_in_json",
         deserialize_with = "deserialize_from_json"
     )]
+    #[schema(value_type = Option<f64>)]
     pub cpu_quota: Option<CpuQuota>,
-    /// It is a tagged field too. `None` for the owner's `--statement-timeout`.
+    /// Absent for the owner's `--statement-timeout`.
     #[serde(
         default,
         serialize_with = "serialize_in_json",
         deserialize_with = "deserialize_from_json"
     )]
+    #[schema(value_type = Option<String>)]
     pub statement_timeout: Option<StatementTimeout>,
     pub layer_count: usize,
     /// The size in the bucket of the current layers.
     pub stored_bytes: u64,
     pub size_quota_bytes: Option<u64>,
     /// The percentage present of each of 128 equal page ranges.
+    #[schema(value_type = Vec<u32>)]
     pub presence_map: Vec<u8>,
 }
 
@@ -219,8 +230,9 @@ impl Serialize for TenantListEntry {
 }
 
 /// A takeover from an owner that had stopped answering.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Failover {
+    #[schema(value_type = String)]
     pub tenant: TenantName,
     pub previous_owner: String,
     pub unix_ms: u64,
@@ -228,7 +240,7 @@ pub struct Failover {
     pub takeover_ms: f64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub id: String,
     pub rack: String,
@@ -245,11 +257,14 @@ pub struct NodeStatus {
 }
 
 /// The result of a restore in place. Restoring `previous_txid` undoes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Restoration {
     /// The new transaction, which has the restored state.
+    #[schema(value_type = u64)]
     pub txid: Txid,
+    #[schema(value_type = u64)]
     pub previous_txid: Txid,
     /// The transaction whose state was restored. `None` if that has expired already.
+    #[schema(value_type = Option<u64>)]
     pub restored_txid: Option<Txid>,
 }

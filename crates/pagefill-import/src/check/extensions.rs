@@ -60,7 +60,14 @@ pub fn check_extensions(connection: &Connection) -> Result<()> {
     let empty_database = Connection::open_in_memory()?;
     // A foreign key may name a table that does not exist.
     empty_database.pragma_update(None, "foreign_keys", false)?;
-    let mut session = Session::new(empty_database, Limits::default(), Box::new(|| None))?;
+    // A session sets the process's heap limit, which in a server must stay as it is.
+    // SAFETY: the function takes no pointer, and a negative argument only reads the limit.
+    let heap_bytes = unsafe { rusqlite::ffi::sqlite3_hard_heap_limit64(-1) };
+    let limits = Limits {
+        max_sqlite_heap_size: bytesize::ByteSize(heap_bytes.cast_unsigned()),
+        ..Limits::default()
+    };
+    let mut session = Session::new(empty_database, limits, Box::new(|| None))?;
     // Virtual tables come first, since they create their shadow tables.
     let query_schema = |column| {
         let sql = format!(

@@ -2,9 +2,12 @@
 
 mod credentials;
 mod nodes;
+mod openapi;
 mod request;
 mod settings;
+mod tenant_fields;
 mod tenants;
+mod transfer;
 mod undo;
 mod usage;
 
@@ -15,23 +18,26 @@ use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use bytesize::ByteSize;
 use metrics_exporter_prometheus::PrometheusHandle;
 use pagefill_cluster::Node;
 use serde::Serialize;
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::request_body::read_body;
 use crate::{ApiError, Authenticator, Permission, get_bearer_token};
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 
-/// Returns the endpoints for operators. All except `/health` require an admin token.
+/// Returns the endpoints for operators. All except `/health` and the OpenAPI document require an admin token.
 pub fn build_admin_router(
     node: Arc<Node>,
     authenticator: Authenticator,
     metrics: PrometheusHandle,
+    max_value_size: ByteSize,
 ) -> Router {
-    Router::new()
+    let (router, generated_document) = OpenApiRouter::new()
         .merge(credentials::build_router())
         .merge(nodes::build_router())
         .merge(settings::build_router())
@@ -39,7 +45,16 @@ pub fn build_admin_router(
         .merge(undo::build_router())
         .merge(usage::build_router())
         .route("/metrics", get(async move || metrics.render()))
-        .route_layer(from_fn_with_state(authenticator, require_admin_token))
+        .route_layer(from_fn_with_state(
+            authenticator.clone(),
+            require_admin_token,
+        ))
+        .route_layer(Extension(authenticator.clone()))
+        .merge(transfer::build_router(authenticator, max_value_size))
+        .split_for_parts();
+    let document = Json(Arc::new(openapi::build_document(generated_document)));
+    router
+        .route("/admin/v1/openapi.json", get(async move || document))
         .route("/health", get(check_health))
         .with_state(node)
 }

@@ -3,62 +3,104 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use axum::Json;
 use axum::http::{StatusCode, header::LINK};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Json, Router};
-use bytesize::ByteSize;
 use pagefill_cluster::{Node, Operation, TenantStatus};
-use pagefill_format::{
-    CpuQuota, Durability, Epoch, StandbyCachePercent, StatementTimeout, TenantName, Txid,
-};
-use pagefill_storage::{InitialSettings, RestoreTarget};
-use serde::{Deserialize, Deserializer, de::Error};
-use serde_json::Value;
+use pagefill_format::{Epoch, TenantName};
+use pagefill_storage::RestoreTarget;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::encode_large_json;
 use super::request::{AdminRequest, JsonResult, NoFields, TenantPath};
-use super::undo::resolve_target;
+use super::tenant_fields::TenantFields;
+use super::undo::{Creation, resolve_target};
 use crate::ApiError;
 
-const OPERATIONS: [(&str, Operation); 6] = [
-    ("checkpoint", Operation::Checkpoint),
-    ("compact", Operation::Compact),
-    ("snapshot", Operation::Snapshot),
-    ("gc", Operation::Gc),
-    ("fill/pause", Operation::PauseFill),
-    ("fill/resume", Operation::ResumeFill),
-];
-
-pub(super) fn build_router() -> Router<Arc<Node>> {
-    const TENANT_PATH: &str = "/admin/v1/tenants/{tenant}";
-    let mut router = Router::new();
-    for (name, operation) in OPERATIONS {
-        let handler = async move |TenantPath(tenant), request: AdminRequest| {
-            run_operation(&request.node, &tenant, operation).await
-        };
-        router = router.route(&format!("{TENANT_PATH}/{name}"), post(handler));
-    }
-    let tenant_methods = get(get_tenant)
-        .put(create_tenant)
-        .patch(update_tenant)
-        .delete(delete_tenant);
-    router
-        .route("/admin/v1/tenants", get(list_tenants))
-        .route(TENANT_PATH, tenant_methods)
-        .route(
-            &format!("{TENANT_PATH}/accept-data-loss"),
-            post(accept_data_loss),
-        )
+/// Defines the handler of an operation that the tenant's owner performs.
+macro_rules! define_operation {
+    ($handler:ident, $operation:ident, $path:tt, $summary:tt) => {
+        #[utoipa::path(post, path = $path, summary = $summary,
+                    responses((status = 200, description = "Success", body = TenantStatus)))]
+        async fn $handler(
+            TenantPath(tenant): TenantPath,
+            request: AdminRequest,
+        ) -> JsonResult<TenantStatus> {
+            run_operation(&request.node, &tenant, Operation::$operation).await
+        }
+    };
 }
 
-#[derive(Deserialize)]
+define_operation!(
+    checkpoint_tenant,
+    Checkpoint,
+    "/admin/v1/tenants/{tenant}/checkpoint",
+    "Writes every acknowledged commit to the owner's local file."
+);
+define_operation!(
+    compact_tenant,
+    Compact,
+    "/admin/v1/tenants/{tenant}/compact",
+    "Merges the backup's change files."
+);
+define_operation!(
+    snapshot_tenant,
+    Snapshot,
+    "/admin/v1/tenants/{tenant}/snapshot",
+    "Rewrites the backup as one snapshot."
+);
+define_operation!(
+    collect_garbage,
+    Gc,
+    "/admin/v1/tenants/{tenant}/gc",
+    "Deletes the objects that nothing needs."
+);
+define_operation!(
+    pause_fill,
+    PauseFill,
+    "/admin/v1/tenants/{tenant}/fill/pause",
+    "Stops the background fill."
+);
+define_operation!(
+    resume_fill,
+    ResumeFill,
+    "/admin/v1/tenants/{tenant}/fill/resume",
+    "Restarts the background fill."
+);
+
+pub(super) fn build_router() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_tenants))
+        .routes(routes!(
+            get_tenant,
+            create_tenant,
+            update_tenant,
+            delete_tenant
+        ))
+        .routes(routes!(checkpoint_tenant))
+        .routes(routes!(compact_tenant))
+        .routes(routes!(snapshot_tenant))
+        .routes(routes!(collect_garbage))
+        .routes(routes!(pause_fill))
+        .routes(routes!(resume_fill))
+        .routes(routes!(accept_data_loss))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct ListParameters {
+    #[param(value_type = Option<String>)]
     after: Option<TenantName>,
+    #[param(value_type = Option<u64>)]
     limit: Option<NonZeroUsize>,
 }
 
+/// Lists the tenants by name. With `limit`, the `Link` header has the next page.
+#[utoipa::path(get, path = "/admin/v1/tenants",
+    params(ListParameters), responses((status = 200, description = "Success", body = Vec<TenantStatus>)))]
 async fn list_tenants(
     AdminRequest { node, query, .. }: AdminRequest<NoFields, ListParameters>,
 ) -> Result<Response, ApiError> {
@@ -68,139 +110,52 @@ async fn list_tenants(
     Ok((link, encode_large_json(entries).await).into_response())
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum TenantField {
     Epoch,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct TenantParameters {
+    /// Limits the response to this field, which is read from the bucket.
+    #[param(inline)]
     field: Option<TenantField>,
 }
 
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum TenantResponse {
+    Status(Box<TenantStatus>),
+    Epoch { epoch: u64 },
+}
+
+/// Shows a tenant's status.
+#[utoipa::path(get, path = "/admin/v1/tenants/{tenant}",
+    params(TenantParameters), responses((status = 200, description = "Success", body = TenantResponse)))]
 async fn get_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, query, .. }: AdminRequest<NoFields, TenantParameters>,
-) -> Result<Response, ApiError> {
-    Ok(match query.field {
-        Some(TenantField::Epoch) => {
-            let epoch = node.status.read_tenant_epoch(&tenant).await?;
-            Json(serde_json::json!({"epoch": epoch})).into_response()
-        }
-        None => Json(node.status.get_tenant_status(&tenant).await?).into_response(),
-    })
+) -> JsonResult<TenantResponse> {
+    Ok(Json(match query.field {
+        Some(TenantField::Epoch) => TenantResponse::Epoch {
+            epoch: node.status.read_tenant_epoch(&tenant).await?.get(),
+        },
+        None => TenantResponse::Status(node.status.get_tenant_status(&tenant).await?.into()),
+    }))
 }
 
-/// The body of both PUT and PATCH, so that a new tenant takes every setting.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct TenantFields {
-    durability: Option<Durability>,
-    /// `Some(None)` removes the quota.
-    #[serde(default, deserialize_with = "deserialize_size_quota")]
-    size_quota: Option<Option<u64>>,
-    #[serde(default, deserialize_with = "deserialize_standby_cache_percent")]
-    standby_cache_percent: Option<StandbyCachePercent>,
-    #[serde(default, deserialize_with = "deserialize_cpu_quota")]
-    cpu_quota: Option<Option<CpuQuota>>,
-    #[serde(default, deserialize_with = "deserialize_statement_timeout")]
-    statement_timeout: Option<Option<StatementTimeout>>,
-    seed: Option<Seed>,
-}
-
-/// The tenant to fork. `type` and `name` are the spelling of Turso's API.
-#[derive(Deserialize)]
-#[serde(
-    deny_unknown_fields,
-    expecting = r#"an object such as {"tenant": "NAME"}"#
-)]
-struct Seed {
-    #[serde(rename = "type")]
-    _kind: Option<SeedKind>,
-    #[serde(alias = "name")]
-    tenant: TenantName,
-    txid: Option<Txid>,
-    timestamp: Option<Value>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum SeedKind {
-    Database,
-}
-
-/// Accepts a number of bytes, a size such as `"1.5 GiB"`, or `null` or `"none"` for no quota.
-fn deserialize_size_quota<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Option<u64>>, D::Error> {
-    let value = Value::deserialize(deserializer)?;
-    let size_quota_bytes = match &value {
-        Value::Null => return Ok(Some(None)),
-        Value::String(text) if text.trim().eq_ignore_ascii_case("none") => return Ok(Some(None)),
-        Value::String(text) => text.trim().parse().ok().map(|size: ByteSize| size.as_u64()),
-        value => value.as_u64(),
-    };
-    size_quota_bytes.map(|bytes| Some(Some(bytes))).ok_or_else(|| {
-        D::Error::custom(format!(
-            "invalid size quota {value}: expected a number of bytes, a size such as 500MB or 1.5GiB, or none"
-        ))
-    })
-}
-
-/// Accepts a number, a text such as `"25%"`, or `null` for the default.
-fn deserialize_standby_cache_percent<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<StandbyCachePercent>, D::Error> {
-    let percent = match Value::deserialize(deserializer)? {
-        Value::Null => Ok(StandbyCachePercent::DEFAULT),
-        Value::String(text) => text.parse(),
-        Value::Number(number) => number.as_f64().unwrap_or(f64::NAN).to_string().parse(),
-        value => value.to_string().parse(),
-    };
-    percent.map(Some).map_err(D::Error::custom)
-}
-
-/// Accepts a number of cores, a text such as `"500m"`, or `null` or `"none"` for no quota.
-fn deserialize_cpu_quota<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Option<CpuQuota>>, D::Error> {
-    let quota = match Value::deserialize(deserializer)? {
-        Value::Null => return Ok(Some(None)),
-        Value::String(text) if text.trim().eq_ignore_ascii_case("none") => return Ok(Some(None)),
-        Value::String(text) => text.parse(),
-        value => value.to_string().parse(),
-    };
-    Ok(Some(Some(quota.map_err(D::Error::custom)?)))
-}
-
-/// Accepts a text such as `"90s"`, or `null` or `"default"` for the server's `--statement-timeout`.
-fn deserialize_statement_timeout<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Option<StatementTimeout>>, D::Error> {
-    let timeout = match Value::deserialize(deserializer)? {
-        Value::Null => return Ok(Some(None)),
-        Value::String(text) if text.trim().eq_ignore_ascii_case("default") => {
-            return Ok(Some(None));
-        }
-        Value::String(text) => text.parse(),
-        value => value.to_string().parse(),
-    };
-    Ok(Some(Some(timeout.map_err(D::Error::custom)?)))
-}
-
+/// Creates a tenant, empty or as a fork of `seed`.
+#[utoipa::path(put, path = "/admin/v1/tenants/{tenant}",
+    request_body = Option<TenantFields>,
+    responses((status = 201, description = "Created", body = Creation)))]
 async fn create_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<TenantFields>,
-) -> Result<StatusCode, ApiError> {
-    let settings = InitialSettings {
-        durability: body.durability,
-        size_quota_bytes: body.size_quota.flatten(),
-        cpu_quota: body.cpu_quota.flatten(),
-        statement_timeout: body.statement_timeout.flatten(),
-        standby_cache_percent: body.standby_cache_percent.unwrap_or_default(),
-    };
+) -> Result<(StatusCode, Json<Creation>), ApiError> {
+    let settings = body.to_initial_settings();
     let seed = match body.seed {
         Some(seed) => {
             let target = resolve_target(&node, seed.txid, seed.timestamp)?;
@@ -208,13 +163,17 @@ async fn create_tenant(
         }
         None => None,
     };
-    node.tenants
+    let report = node
+        .tenants
         .create_configured_tenant(&tenant, seed.as_ref(), settings)
         .await?;
     tracing::info!(%tenant, ?seed, ?settings, "created tenant");
-    Ok(StatusCode::CREATED)
+    Ok((StatusCode::CREATED, Json(Creation { txid: report.txid })))
 }
 
+/// Changes a tenant's settings.
+#[utoipa::path(patch, path = "/admin/v1/tenants/{tenant}",
+    request_body = TenantFields, responses((status = 200, description = "Success", body = TenantStatus)))]
 async fn update_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<TenantFields>,
@@ -266,6 +225,9 @@ async fn update_tenant(
     }
 }
 
+/// Deletes a tenant, which can be undeleted until retention ends.
+#[utoipa::path(delete, path = "/admin/v1/tenants/{tenant}",
+    responses((status = 204, description = "Success")))]
 async fn delete_tenant(
     TenantPath(tenant): TenantPath,
     request: AdminRequest,
@@ -285,12 +247,16 @@ async fn run_operation(
     Ok(Json(node.status.get_status_after_change(tenant).await?))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct AcceptedLoss {
+    #[schema(value_type = Option<u64>)]
     epoch: Option<Epoch>,
 }
 
+/// Opens a `replicated` tenant whose servers are lost, with the longest log that is left.
+#[utoipa::path(post, path = "/admin/v1/tenants/{tenant}/accept-data-loss",
+    request_body = Option<AcceptedLoss>, responses((status = 200, description = "Success", body = TenantStatus)))]
 async fn accept_data_loss(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<AcceptedLoss>,

@@ -2,28 +2,29 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use pagefill_cluster::{Node, Restoration};
 use pagefill_format::{DeletedTenant, Epoch, Txid};
 use pagefill_storage::{RestorableState, RestoreTarget};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
 
+use super::openapi::NumberOrText;
 use super::request::{AdminRequest, JsonResult, NoFields, TenantPath};
 use crate::{ApiError, TimeArgument};
 
 const DEFAULT_LIMIT: usize = 20;
 const MAX_LIMIT: usize = 10_000;
 
-pub(super) fn build_router() -> Router<Arc<Node>> {
-    let route = |name| format!("/admin/v1/tenants/{{tenant}}/{name}");
-    Router::new()
-        .route(&route("restore-points"), get(list_restore_points))
-        .route(&route("restore"), post(restore_tenant))
-        .route(&route("undelete"), post(undelete_tenant))
-        .route(&route("purge"), post(purge_tenant))
+pub(super) fn build_router() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_restore_points))
+        .routes(routes!(restore_tenant))
+        .routes(routes!(undelete_tenant))
+        .routes(routes!(purge_tenant))
 }
 
 /// `timestamp` is a string, or a number for a Unix time.
@@ -54,35 +55,72 @@ fn format_time(unix_ms: u64) -> String {
     RestoreTarget::from_unix_time_ms(unix_ms).to_string()
 }
 
-fn describe_state(state: &RestorableState) -> Value {
-    json!({
-        "txid": state.txid,
-        "timestamp": format_time(state.timestamp_ms),
-        "changed_page_count": state.changed_page_count,
-        "restored_txid": state.restored_txid,
-    })
+#[derive(Serialize, ToSchema)]
+struct RestorePoint {
+    txid: u64,
+    timestamp: String,
+    changed_page_count: Option<u64>,
+    /// The earlier transaction whose state a restore has made this one's.
+    restored_txid: Option<u64>,
 }
 
-fn describe_deleted_tenant(deleted: &DeletedTenant) -> Value {
-    json!({
-        "epoch": deleted.timeline.end.epoch,
-        "txid": deleted.timeline.txid,
-        "deleted_at": format_time(deleted.deleted_at_ms),
-    })
+fn describe_state(state: &RestorableState) -> RestorePoint {
+    RestorePoint {
+        txid: state.txid.get(),
+        timestamp: format_time(state.timestamp_ms),
+        changed_page_count: state.changed_page_count,
+        restored_txid: state.restored_txid.map(Txid::get),
+    }
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, ToSchema)]
+struct Deletion {
+    epoch: u64,
+    txid: u64,
+    deleted_at: String,
+}
+
+fn describe_deleted_tenant(deleted: &DeletedTenant) -> Deletion {
+    Deletion {
+        epoch: deleted.timeline.end.epoch.get(),
+        txid: deleted.timeline.txid.get(),
+        deleted_at: format_time(deleted.deleted_at_ms),
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct RestorePoints {
+    oldest: Option<RestorePoint>,
+    restore_points: Vec<RestorePoint>,
+    /// Whether a `replicated` tenant may have commits that are not in the bucket.
+    may_have_later_commits: bool,
+    deleted_tenants: Vec<Deletion>,
+}
+
+/// A tenant that a request has created or undeleted.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Creation {
+    #[schema(value_type = u64)]
+    pub txid: Txid,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct ListingParameters {
+    #[param(value_type = Option<u64>)]
     txid: Option<Txid>,
     timestamp: Option<String>,
     limit: Option<usize>,
 }
 
+/// Lists the states to which a tenant can be restored, up to `txid` or `timestamp`.
+#[utoipa::path(get, path = "/admin/v1/tenants/{tenant}/restore-points",
+    params(ListingParameters), responses((status = 200, description = "Success", body = RestorePoints)))]
 async fn list_restore_points(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, query, .. }: AdminRequest<NoFields, ListingParameters>,
-) -> JsonResult<Value> {
+) -> JsonResult<RestorePoints> {
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT);
     if limit > MAX_LIMIT {
         let message = format!("limit {limit} exceeds the maximum of {MAX_LIMIT}");
@@ -94,21 +132,30 @@ async fn list_restore_points(
         .tenants
         .list_restore_points(&tenant, target, limit)
         .await?;
-    Ok(Json(json!({
-        "oldest": listing.oldest.as_ref().map(describe_state),
-        "restore_points": Vec::from_iter(listing.states.iter().map(describe_state)),
-        "may_have_later_commits": listing.may_have_unshipped_tail,
-        "deleted_tenants": Vec::from_iter(listing.deleted_tenants.iter().map(describe_deleted_tenant)),
-    })))
+    Ok(Json(RestorePoints {
+        oldest: listing.oldest.as_ref().map(describe_state),
+        restore_points: listing.states.iter().map(describe_state).collect(),
+        may_have_later_commits: listing.may_have_unshipped_tail,
+        deleted_tenants: listing
+            .deleted_tenants
+            .iter()
+            .map(describe_deleted_tenant)
+            .collect(),
+    }))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct RestoreRequest {
+    #[schema(value_type = Option<u64>)]
     txid: Option<Txid>,
+    #[schema(value_type = Option<NumberOrText>)]
     timestamp: Option<Value>,
 }
 
+/// Restores a tenant in place, as a new transaction.
+#[utoipa::path(post, path = "/admin/v1/tenants/{tenant}/restore",
+    request_body = RestoreRequest, responses((status = 200, description = "Success", body = Restoration)))]
 async fn restore_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<RestoreRequest>,
@@ -118,21 +165,28 @@ async fn restore_tenant(
     Ok(Json(node.tenants.restore_tenant(&tenant, target).await?))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct UndeleteRequest {
+    #[schema(value_type = Option<u64>)]
     epoch: Option<Epoch>,
 }
 
+/// Brings back a deleted tenant, by default the last of the name.
+#[utoipa::path(post, path = "/admin/v1/tenants/{tenant}/undelete",
+    request_body = Option<UndeleteRequest>, responses((status = 200, description = "Success", body = Creation)))]
 async fn undelete_tenant(
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<UndeleteRequest>,
-) -> JsonResult<Value> {
+) -> JsonResult<Creation> {
     let txid = node.tenants.undelete_tenant(&tenant, body.epoch).await?;
     tracing::info!(%tenant, %txid, "undeleted tenant");
-    Ok(Json(json!({"txid": txid})))
+    Ok(Json(Creation { txid }))
 }
 
+/// Removes every deleted tenant of the name for good.
+#[utoipa::path(post, path = "/admin/v1/tenants/{tenant}/purge",
+    responses((status = 204, description = "Success")))]
 async fn purge_tenant(
     TenantPath(tenant): TenantPath,
     request: AdminRequest,

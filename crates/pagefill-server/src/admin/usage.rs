@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use axum::Router;
 use axum::response::Response;
-use axum::routing::get;
-use pagefill_cluster::{Node, UsageOrder, UsageQuery};
+use pagefill_cluster::{Node, UsageOrder, UsageQuery, UsageReport};
 use pagefill_format::TenantName;
 use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::encode_large_json;
 use super::request::{AdminRequest, NoFields};
@@ -16,21 +16,27 @@ use crate::{ApiError, TimeArgument};
 
 const DEFAULT_SINCE: &str = "1h ago";
 
-pub(super) fn build_router() -> Router<Arc<Node>> {
-    Router::new().route("/admin/v1/usage", get(get_usage))
+pub(super) fn build_router() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(get_usage))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct UsageParameters {
+    #[param(value_type = Option<String>)]
     tenant: Option<TenantName>,
     since: Option<String>,
     until: Option<String>,
     #[serde(default)]
+    #[param(inline, required = false)]
     sort: UsageOrder,
     limit: Option<usize>,
 }
 
+/// Ranks the tenants by their usage.
+#[utoipa::path(get, path = "/admin/v1/usage",
+    params(UsageParameters), responses((status = 200, description = "Success", body = UsageReport)))]
 async fn get_usage(request: AdminRequest<NoFields, UsageParameters>) -> Result<Response, ApiError> {
     let (node, parameters) = (request.node, request.query);
     let now_ms = node.get_unix_time_ms();

@@ -9,7 +9,9 @@ use object_store::{
     throttle::{ThrottleConfig, ThrottledStore},
 };
 use pagefill_format::Txid;
-use pagefill_storage::{CompactionGoal, RestoreTarget, fork_tenant, list_registered_tenants};
+use pagefill_storage::{
+    CompactionGoal, RestoreTarget, fork_tenant, fork_tenant_with_settings, list_registered_tenants,
+};
 use pagefill_store::{Store, Tuning};
 
 use crate::support::*;
@@ -244,5 +246,43 @@ async fn fork_succeeds_although_compactions_keep_releasing_the_layers_of_the_hea
         owner.rewrite_backup().await;
         let restored = restore_pages(&store, "fork", RestoreTarget::Latest).await;
         assert_eq!(restored.unwrap(), (txid, owner.states[&txid].clone()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_takes_as_few_round_trips_at_any_depth() {
+    const LATENCY: Duration = Duration::from_millis(50);
+    let backend = Arc::new(InMemory::new());
+    let store = Store::from_object_store(backend.clone(), Tuning::default());
+    let config = ThrottleConfig {
+        wait_get_per_call: LATENCY,
+        wait_put_per_call: LATENCY,
+        wait_list_per_call: LATENCY,
+        wait_delete_per_call: LATENCY,
+        ..Default::default()
+    };
+    let slow_backend = Arc::new(ThrottledStore::new(backend, config));
+    let slow_store = Store::from_object_store(slow_backend, Tuning::default());
+    let mut owner = Owner::import(&store, "depth-0", Pages::generate(512, 300), DAY).await;
+    for depth in 1..=20 {
+        owner.commit_small_writes(2).await;
+        let [source, tenant] =
+            [&owner.name, &format!("timed-{depth}")].map(|name| parse_name(name));
+        let (start_time, target) = (tokio::time::Instant::now(), RestoreTarget::Latest);
+        let settings = Default::default();
+        let fork = fork_tenant_with_settings(&slow_store, &source, &tenant, target, settings, None);
+        let created = fork.await.unwrap();
+        // This is virtual time. A bucket without servers takes one more listing.
+        let round_trip_count = start_time.elapsed().div_duration_f64(LATENCY).round();
+        assert!(
+            round_trip_count <= 7.0,
+            "{round_trip_count} at depth {depth}"
+        );
+        let txid = created.withdraw_sweep_request().await.txid;
+        let restored = restore_pages(&store, tenant.as_str(), target)
+            .await
+            .unwrap();
+        assert_eq!(restored, (txid, owner.get_pages().clone()));
+        owner = owner.fork(&format!("depth-{depth}"), target).await.unwrap();
     }
 }

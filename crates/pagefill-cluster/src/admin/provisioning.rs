@@ -1,0 +1,93 @@
+//! Creates tenants with settings, and moves whole databases between the bucket and temporary files.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::BoxFuture;
+use pagefill_format::TenantName;
+use pagefill_scratch::{TemporarySpace, VerifiedFile};
+use pagefill_storage::{
+    BackupReport, CreatedTenant, InitialSettings, OwnerLink, RestoreTarget, StorageError,
+    TenantBucket, create_empty_tenant_with_settings, finish_deletion, fork_tenant_with_settings,
+    import_temporary_file, restore_temporary_database,
+};
+use pagefill_store::Priority;
+use tokio::time::timeout;
+
+use crate::{admin::tenants::TenantCommands, error::RequestError, message::Operation};
+
+/// The first write version whose servers all know `Operation::Ship`.
+const SHIP_WRITE_VERSION: u32 = 4;
+/// After this, the caller sends its request through the bucket.
+const SHIP_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl OwnerLink for TenantCommands {
+    fn ship_commits<'a>(&'a self, tenant: &'a TenantName) -> BoxFuture<'a, bool> {
+        Box::pin(async move {
+            let shipping = timeout(SHIP_TIMEOUT, self.run_operation(tenant, Operation::Ship));
+            self.versions.get_write_version() >= SHIP_WRITE_VERSION
+                && matches!(shipping.await, Ok(Ok(())))
+        })
+    }
+}
+
+impl TenantCommands {
+    fn spawn_cleanup(&self, created: CreatedTenant) -> BackupReport {
+        let report = created.report;
+        self.process.spawn(created.withdraw_sweep_request());
+        report
+    }
+
+    /// Creates `tenant`, empty or as a fork of `seed`. No request finds it without `settings`.
+    pub async fn create_configured_tenant(
+        &self,
+        tenant: &TenantName,
+        seed: Option<&(TenantName, RestoreTarget)>,
+        settings: InitialSettings,
+    ) -> Result<BackupReport, RequestError> {
+        self.check_initial_settings(settings).await?;
+        let store = &self.process.store;
+        Ok(self.spawn_cleanup(match seed {
+            Some((source, target)) => {
+                fork_tenant_with_settings(store, source, tenant, *target, settings, Some(self))
+                    .await?
+            }
+            None => create_empty_tenant_with_settings(store, tenant, settings).await?,
+        }))
+    }
+
+    pub async fn check_tenant_absent(&self, tenant: &TenantName) -> Result<(), RequestError> {
+        match finish_deletion(&TenantBucket::new(&self.process.store, tenant)).await? {
+            true => Ok(()),
+            false => Err(StorageError::TenantExists(tenant.clone()).into()),
+        }
+    }
+
+    /// Creates `tenant` from `file`, which has passed an import's checks, as `settings` has its own.
+    pub async fn import_tenant(
+        &self,
+        tenant: &TenantName,
+        file: Arc<VerifiedFile>,
+        settings: InitialSettings,
+    ) -> Result<BackupReport, RequestError> {
+        let import = import_temporary_file(&self.process.store, tenant, file, settings, &|_, _| {});
+        Ok(self.spawn_cleanup(import.await?))
+    }
+
+    /// Returns a SQLite file with the state at `target`, and the space that accounts for it.
+    pub async fn export_tenant(
+        &self,
+        tenant: &TenantName,
+        target: RestoreTarget,
+    ) -> Result<(Arc<VerifiedFile>, TemporarySpace, BackupReport), RequestError> {
+        let bucket = TenantBucket::new(&self.process.store, tenant);
+        Ok(restore_temporary_database(&bucket, target, self).await?)
+    }
+
+    /// Returns the issue time for a new token of `tenant`. No earlier revocation covers that time,
+    /// even one by a server whose clock is ahead.
+    pub async fn read_token_issue_time_ms(&self, tenant: &TenantName) -> Result<u64, RequestError> {
+        let bucket = TenantBucket::new(&self.process.store, tenant);
+        let (manifest, _) = bucket.read_active_manifest(Priority::Commit).await?;
+        Ok((bucket.store.get_unix_time_ms()).max(manifest.tokens_valid_from_ms))
+    }
+}

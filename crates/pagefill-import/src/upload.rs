@@ -1,0 +1,64 @@
+//! Checks a database that a server has received as one file.
+
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use pagefill_format::btree::{DATABASE_HEADER_BYTES, DatabaseHeader};
+use pagefill_scratch::VerifiedFile;
+use pagefill_sqlite::{FileError, TemporaryDatabase};
+
+use crate::check::{CheckOptions, check_database, rebuild_full_text_indexes};
+use crate::stable_image::check_not_fenced;
+
+/// Virtual machine instructions between two calls of `should_stop`.
+const PROGRESS_INTERVAL: i32 = 10_000;
+
+pub enum UploadError {
+    /// The server's temporary file has failed.
+    File(anyhow::Error),
+    Refused(anyhow::Error),
+}
+
+/// SQLite would read a missing part of the last page as zeros, and an empty file as an empty database.
+fn check_length(file: &VerifiedFile) -> anyhow::Result<()> {
+    let mut header = [0; DATABASE_HEADER_BYTES];
+    let header_length = file.read_at(&mut header, 0)?;
+    let header = DatabaseHeader::parse(&header[..header_length])
+        .context("the body is not a SQLite database")?;
+    let (page_size, actual_length) = (header.page_size, file.get_length());
+    let expected_length = header.page_count.map_or(
+        actual_length.next_multiple_of(page_size.get() as u64),
+        |page_count| page_size.to_byte_count(page_count),
+    );
+    ensure!(
+        actual_length >= expected_length,
+        "the database is truncated: expected {expected_length} bytes, actual {actual_length}"
+    );
+    Ok(())
+}
+
+/// Runs an import's checks on `file`, and rebuilds its stale full-text indexes if `options` say so.
+/// It fails once `should_stop` returns true.
+pub fn check_upload(
+    file: Arc<VerifiedFile>,
+    options: CheckOptions,
+    should_stop: impl FnMut() -> bool + Send + 'static,
+) -> Result<(), UploadError> {
+    let check = || {
+        check_length(&file)?;
+        TemporaryDatabase::new(file)?.use_connection(|mut connection| {
+            connection.progress_handler(PROGRESS_INTERVAL, Some(should_stop))?;
+            check_not_fenced(&connection)?;
+            let stale_indexes = check_database(&connection, options)?;
+            rebuild_full_text_indexes(&connection, &stale_indexes)?;
+            anyhow::Ok(connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+        })
+    };
+    check().map_err(
+        |error| match error.is::<FileError>() || error.is::<std::io::Error>() {
+            true => UploadError::File(error),
+            false => UploadError::Refused(error),
+        },
+    )
+}

@@ -1,0 +1,223 @@
+//! The admin API's endpoints that upload and download a tenant as a SQLite file.
+//!
+//! The file is staged in `TMPDIR`, since an import checks it whole and a restore writes it out of order.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Query, Request, State};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::middleware::map_request;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bytesize::ByteSize;
+use futures::stream;
+use pagefill_cluster::Node;
+use pagefill_format::{TenantName, Txid};
+use pagefill_import::{CheckOptions, FullTextPolicy, UploadError, check_upload};
+use pagefill_scratch::{TemporarySpace, VerifiedFile};
+use pagefill_storage::{RestoreTarget, run_blocking};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::request::{AdminRequest, NoFields, TenantPath};
+use super::tenant_fields::TenantFields;
+use super::undo::{Creation, resolve_target};
+use crate::request_body::read_chunk;
+use crate::{ApiError, Authenticator, ErrorKind, Permission, get_bearer_token};
+
+const CHUNK_BYTES: usize = 1 << 20;
+/// Each import or restore holds buffers for its requests to the store. Further ones wait.
+const MAX_JOB_COUNT: usize = 4;
+
+struct Transfers {
+    authenticator: Authenticator,
+    max_value_size: ByteSize,
+    jobs: Semaphore,
+}
+
+impl Transfers {
+    /// A download needs this permission too, since a read-only admin token is for monitoring.
+    fn authorize(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        (self.authenticator).authorize_admin(get_bearer_token(headers), Permission::ReadWrite)
+    }
+}
+
+/// Unlike the other endpoints' middleware, this one does not buffer a body.
+async fn require_write_token(
+    Extension(transfers): Extension<Arc<Transfers>>,
+    request: Request,
+) -> Result<Request, ApiError> {
+    transfers.authorize(request.headers()).map(|()| request)
+}
+
+pub(super) fn build_router(
+    authenticator: Authenticator,
+    max_value_size: ByteSize,
+) -> OpenApiRouter<Arc<Node>> {
+    let transfers = Transfers {
+        authenticator,
+        max_value_size,
+        jobs: Semaphore::new(MAX_JOB_COUNT),
+    };
+    OpenApiRouter::new()
+        .routes(routes!(upload_database, download_database))
+        .route_layer(map_request(require_write_token))
+        .route_layer(Extension(Arc::new(transfers)))
+}
+
+/// A whole SQLite database, without a write-ahead log or journal.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+struct DatabaseFile(#[expect(dead_code, reason = "it is only a schema")] Vec<u8>);
+
+/// The settings are those of `TenantFields`.
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct UploadParameters {
+    durability: Option<String>,
+    size_quota: Option<String>,
+    standby_cache_percent: Option<String>,
+    cpu_quota: Option<String>,
+    statement_timeout: Option<String>,
+    /// Rebuilds each full-text index that differs from its content.
+    #[serde(skip_serializing)]
+    rebuild_fts: Option<bool>,
+    /// Accepts full-text indexes that have no content or differ from it.
+    #[serde(skip_serializing)]
+    accept_unverified_fts: Option<bool>,
+}
+
+fn report_file_error(error: impl std::fmt::Display) -> ApiError {
+    let message = format!("cannot use a file in the server's TMPDIR: {error}");
+    ErrorKind::Unavailable.with_message(message).into()
+}
+
+/// Fails unless the body ends as its framing says.
+async fn receive_file(
+    tenant: &TenantName,
+    body: Body,
+) -> Result<(Arc<VerifiedFile>, TemporarySpace), ApiError> {
+    let mut space = TemporarySpace::new(tenant.as_str().into());
+    let mut reserve_space = |length| {
+        space.extend_to(length).map_err(|error| {
+            ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "REQUEST_TOO_LARGE", error)
+        })
+    };
+    let declared_length = axum::body::HttpBody::size_hint(&body).lower();
+    reserve_space(declared_length)?;
+    let file = run_blocking(VerifiedFile::create_unlinked).await;
+    let file = Arc::new(file.map_err(report_file_error)?);
+    let (mut chunks, mut buffer) = (body.into_data_stream(), Vec::new());
+    loop {
+        let chunk = read_chunk(&mut chunks).await?;
+        buffer.extend_from_slice(chunk.as_deref().unwrap_or_default());
+        if buffer.len() >= CHUNK_BYTES || chunk.is_none() {
+            reserve_space(declared_length.max(file.get_length() + buffer.len() as u64))?;
+            let file = file.clone();
+            let append = run_blocking(move || file.append(&buffer).map(|()| buffer));
+            buffer = append.await.map_err(report_file_error)?;
+            buffer.clear();
+        }
+        if chunk.is_none() {
+            return Ok((file, space));
+        }
+    }
+}
+
+/// Creates a tenant from a SQLite file, which must pass the checks of an import.
+#[utoipa::path(put, path = "/admin/v1/tenants/{tenant}/database", params(UploadParameters),
+    request_body(content = DatabaseFile, content_type = "application/vnd.sqlite3"),
+    responses((status = 201, description = "Created", body = Creation)))]
+async fn upload_database(
+    State(node): State<Arc<Node>>,
+    Extension(transfers): Extension<Arc<Transfers>>,
+    TenantPath(tenant): TenantPath,
+    (uri, headers): (Uri, HeaderMap),
+    body: Body,
+) -> Result<(StatusCode, Json<Creation>), ApiError> {
+    let Query(query): Query<UploadParameters> =
+        Query::try_from_uri(&uri).map_err(ApiError::invalid_request)?;
+    let fields = serde_json::to_value(&query).and_then(TenantFields::deserialize);
+    let settings = fields
+        .map_err(ApiError::invalid_request)?
+        .to_initial_settings();
+    node.tenants.check_initial_settings(settings).await?;
+    node.tenants.check_tenant_absent(&tenant).await?;
+    let (file, _space) = receive_file(&tenant, body).await?;
+    let _job = transfers.jobs.acquire().await;
+    // The token may have expired during the upload.
+    transfers.authorize(&headers)?;
+    let options = CheckOptions {
+        max_value_size: transfers.max_value_size,
+        full_text_policy: FullTextPolicy {
+            rebuilds_stale: query.rebuild_fts.unwrap_or(false),
+            accepts_unverified: query.accept_unverified_fts.unwrap_or(false),
+        },
+    };
+    let (checked_file, disconnection) = (file.clone(), CancellationToken::new());
+    let _cancellation = disconnection.clone().drop_guard();
+    let check = move || check_upload(checked_file, options, move || disconnection.is_cancelled());
+    run_blocking(check).await.map_err(|error| match error {
+        UploadError::File(error) => report_file_error(error),
+        UploadError::Refused(error) => ApiError::invalid_request(format!("{error:#}")),
+    })?;
+    let txid = node
+        .tenants
+        .import_tenant(&tenant, file, settings)
+        .await?
+        .txid;
+    tracing::info!(%tenant, ?settings, "created tenant from an upload");
+    Ok((StatusCode::CREATED, Json(Creation { txid })))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct DownloadParameters {
+    #[param(value_type = Option<u64>)]
+    txid: Option<Txid>,
+    timestamp: Option<String>,
+}
+
+/// Downloads a tenant's latest state, or that at `txid` or `timestamp`. The token must not be read-only.
+#[utoipa::path(get, path = "/admin/v1/tenants/{tenant}/database", params(DownloadParameters),
+    responses((status = 200, description = "Success", body = DatabaseFile,
+        content_type = "application/vnd.sqlite3",
+        headers(("Pagefill-Txid" = u64, description = "The last transaction in the file")))))]
+async fn download_database(
+    Extension(transfers): Extension<Arc<Transfers>>,
+    TenantPath(tenant): TenantPath,
+    AdminRequest { node, query, .. }: AdminRequest<NoFields, DownloadParameters>,
+) -> Result<Response, ApiError> {
+    let target = resolve_target(&node, query.txid, query.timestamp.map(Value::String))?;
+    let _job = transfers.jobs.acquire().await;
+    let export = node
+        .tenants
+        .export_tenant(&tenant, target.unwrap_or(RestoreTarget::Latest));
+    let (file, space, report) = export.await?;
+    let length = report.page_size.to_byte_count(report.page_count);
+    // An error closes the connection before `Content-Length` bytes are sent.
+    let chunks = stream::try_unfold((file, space, 0), move |(file, space, offset)| {
+        run_blocking(move || {
+            let mut chunk = vec![0; (length - offset).min(CHUNK_BYTES as u64) as usize];
+            file.read_exact_at(&mut chunk, offset)?;
+            let end = offset + chunk.len() as u64;
+            io::Result::Ok((end > offset).then_some((chunk, (file, space, end))))
+        })
+    });
+    tracing::info!(%tenant, txid = %report.txid, "sending a download");
+    let headers = [
+        (header::CONTENT_TYPE, "application/vnd.sqlite3".to_owned()),
+        (header::CONTENT_LENGTH, length.to_string()),
+    ];
+    let txid_header = [("pagefill-txid", report.txid.to_string())];
+    Ok((headers, txid_header, Body::from_stream(chunks)).into_response())
+}
