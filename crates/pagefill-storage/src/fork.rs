@@ -8,11 +8,10 @@ use pagefill_store::{Priority, Store};
 use parking_lot::Mutex;
 
 use crate::{
-    BackupReport, CreatedTenant, InitialSettings, Layer, LayerStack, Log, OwnerLink, RestoreTarget,
-    StorageError, TenantBucket,
+    BackupReport, CreatedTenant, InitialSettings, Layer, LayerStack, Log, OwnerLink, PinBatches,
+    RestoreTarget, StorageError, TenantBucket,
     creation::{NameState, finish_creation, prepare_activation, write_reservation},
     history::History,
-    reachability::Reachability,
     restore::retry_collected,
     restore_plan::RestorePlan,
 };
@@ -40,24 +39,13 @@ pub(crate) fn group_pins<'a>(
     pins
 }
 
-/// Records in the manifest of `origin` that a fork references some of its layers.
-async fn pin_layers(origin: TenantBucket, pin: ForkPin) -> Result<(), StorageError> {
-    let add_pin = |manifest: &mut Manifest| {
-        Reachability::new(manifest).check_layers(&origin, pin.layer_ids.iter().copied())?;
-        if !manifest.pins.contains(&pin) {
-            manifest.pins.push(pin.clone());
-        }
-        Ok(())
-    };
-    origin.update_manifest(add_pin).await.map(drop)
-}
-
 /// Does all that precedes the activation of the fork in `bucket`, and returns its layers.
 async fn prepare_fork(
     bucket: &TenantBucket,
     fork_epoch: Epoch,
     history: History,
     target: RestoreTarget,
+    pin_batches: &PinBatches,
 ) -> Result<LayerStack, StorageError> {
     let source = history.bucket.tenant.clone();
     let plan = RestorePlan::new(history, target).await?;
@@ -72,8 +60,10 @@ async fn prepare_fork(
         }
     }
     let descriptors = state.stack.layers.iter().map(|layer| &layer.descriptor);
-    let pins = (group_pins(&bucket.tenant, fork_epoch, descriptors).into_iter())
-        .map(|(origin, pin)| pin_layers(TenantBucket::new(&bucket.store, &origin), pin));
+    let pins =
+        (group_pins(&bucket.tenant, fork_epoch, descriptors).into_iter()).map(|(origin, pin)| {
+            pin_batches.pin_layers(TenantBucket::new(&bucket.store, &origin), pin)
+        });
     let upload = async {
         let stack = state.upload(txid).await?;
         prepare_activation(bucket, fork_epoch, &stack).await?;
@@ -95,12 +85,14 @@ pub async fn fork_tenant(
     tenant: &TenantName,
     target: RestoreTarget,
 ) -> Result<BackupReport, StorageError> {
-    let settings = InitialSettings::default();
-    let fork = fork_tenant_with_settings(store, source, tenant, target, settings, None);
+    let (settings, pin_batches) = (InitialSettings::default(), PinBatches::default());
+    let fork =
+        fork_tenant_with_settings(store, source, tenant, target, settings, None, &pin_batches);
     Ok(fork.await?.withdraw_sweep_request().await)
 }
 
-/// Takes six round trips to the store if the source's log is short, at any depth of forks.
+/// Takes six round trips to the store at any depth of forks, and one more for each change of epoch in
+/// the tail of the source's log.
 pub async fn fork_tenant_with_settings(
     store: &Store,
     source: &TenantName,
@@ -108,6 +100,7 @@ pub async fn fork_tenant_with_settings(
     target: RestoreTarget,
     settings: InitialSettings,
     owner_link: Option<&dyn OwnerLink>,
+    pin_batches: &PinBatches,
 ) -> Result<CreatedTenant, StorageError> {
     let bucket = &TenantBucket::new(store, tenant);
     let open_source = || Log::open(TenantBucket::new(store, source), Priority::Commit);
@@ -139,7 +132,7 @@ pub async fn fork_tenant_with_settings(
             None => reread_history(target).await?.1,
         };
         let is_head = matches!(target, RestoreTarget::Latest | RestoreTarget::Shipped);
-        let error = match prepare_fork(bucket, fork_epoch, history, target).await {
+        let error = match prepare_fork(bucket, fork_epoch, history, target, pin_batches).await {
             Err(error) if is_head && error.is_object_missing() => error,
             result => return result,
         };
@@ -150,7 +143,8 @@ pub async fn fork_tenant_with_settings(
         };
         match reread_history(target).await {
             Ok((first_epoch, history)) if first_epoch == initial_state.first_epoch => {
-                (prepare_fork(bucket, fork_epoch, history, target).await).or(Err(error))
+                (prepare_fork(bucket, fork_epoch, history, target, pin_batches).await)
+                    .or(Err(error))
             }
             _ => Err(error),
         }

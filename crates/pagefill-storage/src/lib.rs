@@ -20,6 +20,7 @@ mod lease_clock;
 mod local_pages;
 mod log;
 mod names;
+mod pin_batches;
 mod reachability;
 mod reads;
 mod replay;
@@ -64,6 +65,7 @@ pub use log::{
     MEMBER_RECORD_PREFIX, Notice,
 };
 pub use names::{list_all_names, repair_listings};
+pub use pin_batches::PinBatches;
 pub use restore::{BackupReport, restore_database, restore_temporary_database};
 pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
 pub use restore_target::RestoreTarget;

@@ -48,8 +48,16 @@ impl TenantCommands {
         let store = &self.process.store;
         Ok(self.spawn_cleanup(match seed {
             Some((source, target)) => {
-                fork_tenant_with_settings(store, source, tenant, *target, settings, Some(self))
-                    .await?
+                fork_tenant_with_settings(
+                    store,
+                    source,
+                    tenant,
+                    *target,
+                    settings,
+                    Some(self),
+                    &self.pin_batches,
+                )
+                .await?
             }
             None => create_empty_tenant_with_settings(store, tenant, settings).await?,
         }))

@@ -8,8 +8,9 @@ use std::sync::{
 use derive_new::new;
 use pagefill_format::{Epoch, TenantName, Txid};
 use pagefill_storage::{
-    RestorePointListing, RestoreTarget, StorageError, TenantBucket, create_empty_tenant,
-    finish_deletion, list_restore_points, purge_deleted_tenants, undelete_tenant,
+    PinBatches, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
+    create_empty_tenant, finish_deletion, list_restore_points, purge_deleted_tenants,
+    undelete_tenant,
 };
 
 use crate::{
@@ -29,6 +30,8 @@ pub struct TenantCommands {
     pub(super) versions: Arc<WriteVersion>,
     pub(super) peers: Arc<Peers>,
     pub(super) router: Arc<Router>,
+    #[new(default)]
+    pub(super) pin_batches: PinBatches,
 }
 
 impl TenantCommands {

@@ -10,9 +10,10 @@ use object_store::{
 };
 use pagefill_format::Txid;
 use pagefill_storage::{
-    CompactionGoal, RestoreTarget, fork_tenant, fork_tenant_with_settings, list_registered_tenants,
+    CompactionGoal, PinBatches, RestoreTarget, TenantBucket, fork_tenant,
+    fork_tenant_with_settings, list_registered_tenants,
 };
-use pagefill_store::{Store, Tuning};
+use pagefill_store::{Priority, Store, Tuning};
 
 use crate::support::*;
 
@@ -249,40 +250,79 @@ async fn fork_succeeds_although_compactions_keep_releasing_the_layers_of_the_hea
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn fork_takes_as_few_round_trips_at_any_depth() {
-    const LATENCY: Duration = Duration::from_millis(50);
+const ROUND_TRIP: Duration = Duration::from_millis(50);
+
+/// Returns two clients of one bucket. Each request of the second takes `ROUND_TRIP`.
+fn create_fast_and_slow_stores() -> (Store, Store) {
     let backend = Arc::new(InMemory::new());
-    let store = Store::from_object_store(backend.clone(), Tuning::default());
     let config = ThrottleConfig {
-        wait_get_per_call: LATENCY,
-        wait_put_per_call: LATENCY,
-        wait_list_per_call: LATENCY,
-        wait_delete_per_call: LATENCY,
+        wait_get_per_call: ROUND_TRIP,
+        wait_put_per_call: ROUND_TRIP,
+        wait_list_per_call: ROUND_TRIP,
+        wait_delete_per_call: ROUND_TRIP,
         ..Default::default()
     };
-    let slow_backend = Arc::new(ThrottledStore::new(backend, config));
-    let slow_store = Store::from_object_store(slow_backend, Tuning::default());
+    let slow_backend = Arc::new(ThrottledStore::new(backend.clone(), config));
+    (
+        Store::from_object_store(backend, Tuning::default()),
+        Store::from_object_store(slow_backend, Tuning::default()),
+    )
+}
+
+/// Counts in virtual time. Beyond the usual six, a bucket without servers takes a listing, and the
+/// source's change of epoch one more read of its log.
+async fn count_fork_round_trips(
+    store: &Store,
+    source: &str,
+    tenant: &str,
+    pins: &PinBatches,
+) -> f64 {
+    let [source, tenant] = [source, tenant].map(parse_name);
+    let (start_time, target) = (tokio::time::Instant::now(), RestoreTarget::Latest);
+    let fork = fork_tenant_with_settings(
+        store,
+        &source,
+        &tenant,
+        target,
+        Default::default(),
+        None,
+        pins,
+    );
+    let _created = fork.await.unwrap();
+    start_time.elapsed().div_duration_f64(ROUND_TRIP).round()
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_takes_as_few_round_trips_at_any_depth() {
+    let ((store, slow_store), pins) = (create_fast_and_slow_stores(), PinBatches::default());
     let mut owner = Owner::import(&store, "depth-0", Pages::generate(512, 300), DAY).await;
     for depth in 1..=20 {
         owner.commit_small_writes(2).await;
-        let [source, tenant] =
-            [&owner.name, &format!("timed-{depth}")].map(|name| parse_name(name));
-        let (start_time, target) = (tokio::time::Instant::now(), RestoreTarget::Latest);
-        let settings = Default::default();
-        let fork = fork_tenant_with_settings(&slow_store, &source, &tenant, target, settings, None);
-        let created = fork.await.unwrap();
-        // This is virtual time. A bucket without servers takes one more listing.
-        let round_trip_count = start_time.elapsed().div_duration_f64(LATENCY).round();
-        assert!(
-            round_trip_count <= 7.0,
-            "{round_trip_count} at depth {depth}"
-        );
-        let txid = created.withdraw_sweep_request().await.txid;
-        let restored = restore_pages(&store, tenant.as_str(), target)
-            .await
-            .unwrap();
-        assert_eq!(restored, (txid, owner.get_pages().clone()));
+        let (name, target) = (format!("timed-{depth}"), RestoreTarget::Latest);
+        let count = count_fork_round_trips(&slow_store, &owner.name, &name, &pins).await;
+        assert!(count <= 8.0, "{count} round trips at depth {depth}");
+        let restored = restore_pages(&store, &name, target).await.unwrap();
+        assert_eq!(restored, (owner.get_txid(), owner.get_pages().clone()));
         owner = owner.fork(&format!("depth-{depth}"), target).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_forks_share_writes_and_each_keeps_its_layers() {
+    let ((store, slow_store), pins) = (create_fast_and_slow_stores(), PinBatches::default());
+    let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), Duration::ZERO).await;
+    let expected = (owner.get_txid(), owner.get_pages().clone());
+    let names = Vec::from_iter((0..12).map(|index| format!("fork-{index}")));
+    let forks = (names.iter()).map(|name| count_fork_round_trips(&slow_store, "app", name, &pins));
+    let counts = futures::future::join_all(forks).await;
+    assert!(counts.iter().all(|count| *count <= 9.0), "{counts:?}");
+    let bucket = TenantBucket::new(&store, &parse_name("app"));
+    let (manifest, _) = bucket.read_active_manifest(Priority::Commit).await.unwrap();
+    assert_eq!(manifest.pins.len(), names.len());
+    owner.commit_small_writes(1).await;
+    owner.rewrite_backup().await;
+    for name in &names {
+        let restored = restore_pages(&store, name, RestoreTarget::Latest).await;
+        assert_eq!(restored.unwrap(), expected);
     }
 }
