@@ -52,10 +52,16 @@ pub(super) struct Observers {
 
 impl Observers {
     /// Returns whether the server has left a ping of `observer` unanswered.
-    async fn ask_observer(&self, observer: &Server) -> bool {
-        let headers = observer
-            .send_ping(&format!("/ping?peer={:x}", self.member_id))
-            .await;
+    ///
+    /// The question outlives its caller, since dropping it would close a socket of a busy server.
+    async fn ask_observer(&self, observer: &Arc<Server>) -> bool {
+        let (observer, path) = (observer.clone(), format!("/ping?peer={:x}", self.member_id));
+        let question = async move {
+            timeout(PING_TIMEOUT, observer.send_ping(&path))
+                .await
+                .ok()?
+        };
+        let headers = tokio::spawn(question).await.ok().flatten();
         headers.is_some_and(|headers| {
             headers
                 .get(PEER_ALIVE_HEADER)
