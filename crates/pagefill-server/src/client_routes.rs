@@ -62,11 +62,15 @@ pub(crate) async fn serve_ping(
     State(state): State<AppState>,
     RawQuery(query): RawQuery,
 ) -> HeaderMap {
+    answer_ping(&state, query.as_deref()).await
+}
+
+pub(crate) async fn answer_ping(state: &AppState, query: Option<&str>) -> HeaderMap {
     let mut headers = HeaderMap::new();
     if let Some(routes) = &state.routes {
         let cluster_id = HeaderValue::try_from(format!("{:x}", routes.cluster_id));
         headers.insert(CLUSTER_HEADER, cluster_id.expect("it is ASCII"));
-        let parse_id = |query: String| u64::from_str_radix(query.strip_prefix("peer=")?, 16).ok();
+        let parse_id = |query: &str| u64::from_str_radix(query.strip_prefix("peer=")?, 16).ok();
         if let Some(id) = query.and_then(parse_id) {
             let is_alive = if routes.probe_member(id).await {
                 "true"

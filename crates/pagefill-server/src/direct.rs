@@ -1,16 +1,17 @@
-//! Serves pipelines without the axum `Router`, whose matching, layers and extractors cost more than a
-//! point read does. The router has the same handler, and serves every request that is not matched here.
+//! Serves pipelines and pings without the axum `Router`, whose matching, layers and extractors cost more than a
+//! point read does. The router has the same handlers, and serves every request that is not matched here.
 
 use std::sync::OnceLock;
 use std::time::Instant;
 
 use axum::extract::Request;
 use axum::http::{Method, StatusCode, Uri, header};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use metrics::Histogram;
 use pagefill_format::TenantName;
 
 use crate::AppState;
+use crate::client_routes::answer_ping;
 use crate::middleware::{add_close_header, find_origin_error, get_histogram, log_request};
 use crate::sql::answer_pipeline_request;
 
@@ -40,25 +41,39 @@ static ENDPOINTS: [Endpoint; 3] = [
     },
 ];
 
+/// The clients of a slow server send several pings for each request.
+static PING_ENDPOINT: Endpoint = Endpoint {
+    route: "/ping",
+    path: "/ping",
+    success_histogram: OnceLock::new(),
+};
+
 pub(crate) struct DirectRoute {
-    tenant: TenantName,
+    /// `None` for a ping.
+    tenant: Option<TenantName>,
     endpoint: &'static Endpoint,
 }
 
 impl DirectRoute {
-    /// Returns `None` unless `request` is a pipeline that needs no CORS headers.
+    /// Returns `None` unless `request` is a pipeline or a ping that needs no CORS headers.
     pub fn match_request(state: &AppState, request: &Request) -> Option<Self> {
-        let path = request.uri().path().strip_prefix("/t/")?;
-        let (tenant, path) = path.split_at(path.find('/')?);
-        let endpoint = ENDPOINTS.iter().find(|endpoint| endpoint.path == path)?;
-        if request.method() != Method::POST
-            || state.backend.get_local().is_none()
+        if state.backend.get_local().is_none()
             || request.headers().contains_key(header::ORIGIN)
             || find_origin_error(state, request.headers()).is_some()
         {
             return None;
         }
-        let tenant = tenant.parse().ok()?;
+        let path = request.uri().path();
+        let (tenant, endpoint) = match *request.method() {
+            Method::GET if path == PING_ENDPOINT.path => (None, &PING_ENDPOINT),
+            Method::POST => {
+                let path = path.strip_prefix("/t/")?;
+                let (tenant, path) = path.split_at(path.find('/')?);
+                let endpoint = ENDPOINTS.iter().find(|endpoint| endpoint.path == path)?;
+                (Some(tenant.parse().ok()?), endpoint)
+            }
+            _ => return None,
+        };
         Some(Self { tenant, endpoint })
     }
 
@@ -66,10 +81,14 @@ impl DirectRoute {
         let (Self { tenant, endpoint }, start_time) = (self, Instant::now());
         // As in a nested router.
         let uri = std::mem::replace(request.uri_mut(), Uri::from_static(endpoint.path));
-        let mut response = answer_pipeline_request(state, tenant, request).await;
+        let method = request.method().clone();
+        let mut response = match tenant {
+            Some(tenant) => answer_pipeline_request(state, tenant, request).await,
+            None => answer_ping(state, uri.query()).await.into_response(),
+        };
         add_close_header(state, &mut response);
         let duration = start_time.elapsed();
-        log_request(&Method::POST, &uri, &response, duration);
+        log_request(&method, &uri, &response, duration);
         let find_histogram = || get_histogram(endpoint.route, response.status());
         match response.status() {
             StatusCode::OK => {
