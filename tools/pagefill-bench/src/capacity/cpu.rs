@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Measure only pagefill's commits, not its reads
     #[arg(long)]
     skip_reads: bool,
+    /// Connect to all tenants through one client, as one application process does
+    #[arg(long)]
+    share_client: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -93,7 +96,7 @@ async fn measure_phase<C: Execute + Send + 'static>(
 pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     let cluster = PinnedCluster::start_cluster(options, &arguments.cluster).await?;
     let duration = arguments.cluster.duration;
-    let mut report = measure_pagefill(&cluster, duration, arguments.skip_reads).await?;
+    let mut report = measure_pagefill(&cluster, arguments).await?;
     let Some(binary_directory) = &arguments.postgres else {
         return Ok(report);
     };
@@ -138,11 +141,8 @@ pub async fn run(options: &Options, arguments: &Arguments) -> Result<Report> {
     Ok(report)
 }
 
-async fn measure_pagefill(
-    cluster: &PinnedCluster,
-    duration: Duration,
-    skips_reads: bool,
-) -> Result<Report> {
+async fn measure_pagefill(cluster: &PinnedCluster, arguments: &Arguments) -> Result<Report> {
+    let (duration, shared_client) = (arguments.cluster.duration, pagefill_client::Client::new());
     let mut report = Report::default();
     let sum_cpu_seconds = || cluster.racks.iter().map(ServerGroup::sum_cpu_seconds).sum();
     let connect_core = |rank: usize, offset| {
@@ -156,11 +156,15 @@ async fn measure_pagefill(
             &cluster.tokens.tenants[&tenant.name],
             REQUEST_TIMEOUT,
         )?;
+        let pool = match arguments.share_client {
+            true => pool.with_client(&shared_client),
+            false => pool,
+        };
         anyhow::Ok((tenant.clone(), pool.take_connection()))
     };
     let kind = RequestKind::RowidRead;
     let routes = [("local", 0), ("forwarded", 1)];
-    for (route, offset) in routes.into_iter().filter(|_| !skips_reads) {
+    for (route, offset) in routes.into_iter().filter(|_| !arguments.skip_reads) {
         let clients = (0..READ_CLIENT_COUNT)
             .map(|_| connect_core(0, offset))
             .collect::<Result<_>>()?;

@@ -46,6 +46,14 @@ impl ConnectionPool {
         })
     }
 
+    /// Shares the sockets of `client`, and what it knows about the servers.
+    pub fn with_client(self, client: &Client) -> Self {
+        Self {
+            client: client.clone(),
+            ..self
+        }
+    }
+
     /// Returns the most recently used idle connection, or else a new one.
     pub fn take_connection(&self) -> PooledConnection {
         let connection = self.idle_connections.lock().pop();
