@@ -1,6 +1,7 @@
 //! The client of a server's admin API.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -47,6 +48,9 @@ pub struct AdminOptions {
     /// Print JSON
     #[arg(long)]
     pub json: bool,
+
+    #[arg(skip)]
+    http_client: OnceLock<reqwest::Client>,
 }
 
 impl AdminOptions {
@@ -82,7 +86,7 @@ impl AdminOptions {
         let mut url = self.build_url(segments)?;
         url.query_pairs_mut().extend_pairs(query);
         Ok(self
-            .execute(self.build_http_client()?.get(url))
+            .execute(self.get_http_client()?.get(url))
             .await?
             .json()
             .await?)
@@ -101,7 +105,7 @@ impl AdminOptions {
             let text = value.as_str().map_or(value.to_string(), str::to_owned);
             url.query_pairs_mut().append_pair(name, &text);
         }
-        let client = self.build_http_client()?;
+        let client = self.get_http_client()?;
         let build_request = || attach_body(client.request(method.clone(), url.clone()));
         self.execute_with_timeout(build_request, TRANSFER_TIMEOUT)
             .await
@@ -109,7 +113,7 @@ impl AdminOptions {
 
     fn build_request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
         Ok(self
-            .build_http_client()?
+            .get_http_client()?
             .request(method, self.build_url(segments)?))
     }
 
@@ -162,13 +166,9 @@ impl AdminOptions {
     }
 
     fn build_url(&self, segments: &[&str]) -> Result<Url> {
-        let scheme = if self.url.contains("://") {
-            ""
-        } else {
-            "http://"
-        };
-        let mut url =
-            Url::parse(&format!("{scheme}{}", self.url.trim())).context("invalid --url")?;
+        // Only SQL fails over to the others.
+        let first_url = normalize_url(self.url.split(',').next().unwrap_or_default())?;
+        let mut url = Url::parse(&first_url).context("invalid --url")?;
         ensure!(
             matches!(url.scheme(), "http" | "https"),
             "--url must start with http:// or https://"
@@ -179,14 +179,18 @@ impl AdminOptions {
         Ok(url)
     }
 
-    fn build_http_client(&self) -> Result<reqwest::Client> {
+    fn get_http_client(&self) -> Result<&reqwest::Client> {
+        if let Some(client) = self.http_client.get() {
+            return Ok(client);
+        }
         let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &self.tls_ca {
             let pem =
                 std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
         }
-        Ok(builder.build()?)
+        let client = builder.build()?;
+        Ok(self.http_client.get_or_init(|| client))
     }
 
     fn list_tokens(&self, lifetime: Duration) -> Result<Vec<String>> {
@@ -205,4 +209,17 @@ impl AdminOptions {
         let keys = KeyFile::new(key_path).read_keys()?;
         keys.iter().map(|key| key.sign_token(&claims)).collect()
     }
+}
+
+/// Returns `url` with a scheme and without a final slash.
+pub fn normalize_url(url: &str) -> Result<String> {
+    let url = url.trim().trim_end_matches('/');
+    ensure!(
+        url.rsplit('/').nth(1) != Some("t"),
+        "--url must be a server's URL, without /t/TENANT/"
+    );
+    Ok(match url.contains("://") {
+        true => url.to_owned(),
+        false => format!("http://{url}"),
+    })
 }

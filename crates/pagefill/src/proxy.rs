@@ -10,9 +10,10 @@ use pagefill_client::Config;
 use pagefill_cluster::resolve_address;
 use pagefill_server::{AppState, Proxy, build_proxy_router};
 
+use crate::admin_client::normalize_url;
 use crate::listen::TlsOptions;
 use crate::process::StopSignals;
-use crate::sql_client::{create_client, create_config, normalize_url};
+use crate::sql_client::{create_client, create_config};
 
 #[derive(Args)]
 pub struct ProxyArgs {

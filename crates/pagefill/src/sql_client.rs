@@ -1,9 +1,11 @@
 //! Connections to tenants, for the commands that run SQL.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use pagefill_client::{Client, Config, Connection};
@@ -12,24 +14,11 @@ use pagefill_server::{Claims, KeyFile, Permission};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::admin_client::AdminOptions;
+use crate::admin_client::{AdminOptions, normalize_url};
 use crate::token::compute_expiry;
 
-/// Longer than a shell session or a migration of one tenant.
+/// Longer than a shell session or a migration.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-
-/// Returns `url` with a scheme and without a final slash.
-pub fn normalize_url(url: &str) -> Result<String> {
-    let url = url.trim().trim_end_matches('/');
-    ensure!(
-        url.rsplit('/').nth(1) != Some("t"),
-        "--url must be a server's URL, without /t/TENANT/"
-    );
-    Ok(match url.contains("://") {
-        true => url.to_owned(),
-        false => format!("http://{url}"),
-    })
-}
 
 pub fn create_client(ca_path: Option<&Path>) -> Result<Client> {
     let Some(path) = ca_path else {
@@ -57,6 +46,7 @@ pub struct SqlClient<'a> {
     options: &'a AdminOptions,
     urls: Vec<String>,
     client: Client,
+    tokens: RefCell<HashMap<TenantName, String>>,
 }
 
 impl<'a> SqlClient<'a> {
@@ -66,13 +56,18 @@ impl<'a> SqlClient<'a> {
             options,
             urls: urls.collect::<Result<_>>()?,
             client: create_client(options.tls_ca.as_deref())?,
+            tokens: RefCell::default(),
         })
     }
 
     pub async fn connect(&self, tenant: &TenantName) -> Result<Connection> {
         let config = create_config(&self.urls, tenant.as_str()).context("invalid --url")?;
-        let token = self.obtain_token(tenant).await?;
-        Ok(self.client.connect(&config.with_token(&token)?))
+        if !self.tokens.borrow().contains_key(tenant) {
+            let token = self.obtain_token(tenant).await?;
+            self.tokens.borrow_mut().insert(tenant.clone(), token);
+        }
+        let config = config.with_token(&self.tokens.borrow()[tenant])?;
+        Ok(self.client.connect(&config))
     }
 
     async fn obtain_token(&self, tenant: &TenantName) -> Result<String> {

@@ -51,6 +51,14 @@ async fn driver_verifies_the_certificate_and_sends_its_token() {
     .await;
 
     run_query(&client, &token).await.unwrap();
+    let admin_token = run_command("token --key-file key --admin").await;
+    std::fs::write(fixture.get_path("1.sql"), "CREATE TABLE t (a)").unwrap();
+    let options = format!("--url {url},{url} --tls-ca tls.crt");
+    run_command(&format!("migrate . {options} --token {admin_token}")).await;
+    for credentials in ["--key-file key".to_owned(), format!("--token {token}")] {
+        let output = run_command(&format!("shell acme .tables {options} {credentials}")).await;
+        assert_eq!(output, "_pagefill_migrations\nt\n");
+    }
     let other_token = run_command("token --key-file key other").await;
     for token in ["", "invalid", &other_token] {
         let error = run_query(&client, token).await.unwrap_err();
