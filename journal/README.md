@@ -39,6 +39,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Order of pages in a layer](layout.md)
 - [Page versions in the VFS, instead of a WAL](page-versions.md)
+- [Transactions larger than memory](large-transactions.md)
 - [Verified local reads](local-reads.md)
 - [Compaction thresholds](compaction.md)
 - [What may be deleted, and by whose settings and clock](collection-and-retention.md)

@@ -12,6 +12,8 @@ use crate::{Error, Result};
 
 /// Exceeds the server's default statement timeout and its wait for the write lock together.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Exceeds the server's default --schema-change-timeout, and is the longest deadline that it accepts.
+const SCHEMA_CHANGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A longer timeout could overflow a deadline.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 const DEFAULT_CLIENT_NAME: &str = concat!("pagefill-client/", env!("CARGO_PKG_VERSION"));
@@ -148,6 +150,7 @@ pub struct Config {
     pub(crate) authorization: Option<HeaderValue>,
     pub(crate) client_name: Option<HeaderValue>,
     pub(crate) timeout: Duration,
+    pub(crate) schema_change_timeout: Duration,
     pub(crate) uses_seeds_only: bool,
 }
 
@@ -170,6 +173,7 @@ impl Config {
             authorization: None,
             client_name: Some(HeaderValue::from_static(DEFAULT_CLIENT_NAME)),
             timeout: DEFAULT_TIMEOUT,
+            schema_change_timeout: SCHEMA_CHANGE_TIMEOUT,
             uses_seeds_only: false,
         })
     }
@@ -185,9 +189,24 @@ impl Config {
     }
 
     /// Sets the time limit of one request, including its attempts on other servers. The default is 60 s.
+    ///
+    /// A VACUUM, a schema change and the rest of its transaction go on for as long as a responsive
+    /// server is running them. Dropping the request's future cancels them.
     pub fn with_timeout(mut self, timeout: Duration) -> Self {
         self.timeout = timeout.min(MAX_TIMEOUT);
         self
+    }
+
+    pub(crate) fn get_request_timeout(&self, has_schema_change: bool) -> Duration {
+        match has_schema_change {
+            true => self.timeout.max(self.schema_change_timeout),
+            false => self.timeout,
+        }
+    }
+
+    /// Returns whether only a schema change can have `remaining_time`.
+    pub(crate) fn is_schema_change_timeout(&self, remaining_time: Duration) -> bool {
+        remaining_time > self.timeout.max(DEFAULT_TIMEOUT)
     }
 
     /// Connects only to the given URLs, as when every request must pass a gateway. By default the

@@ -17,6 +17,8 @@ pub(crate) struct TransactionFacts {
     pub may_have_written: bool,
     /// Whether a SAVEPOINT may have opened it, so that a RELEASE can commit it.
     pub may_lack_begin: bool,
+    /// Whether it or the request has a schema change or a VACUUM, and so their long timeout.
+    pub has_schema_change: bool,
 }
 
 #[derive(Debug, Default)]
@@ -146,7 +148,11 @@ impl Effects {
             _ if kind.is_write() || kind == StatementKind::Other => {
                 (self.may_write, self.facts.may_have_written) = (true, true);
                 self.may_commit |= self.may_be_autocommit;
-                self.creates_temporary_object |= creates_temporary_object(statement);
+                let is_temporary = creates_temporary_object(statement);
+                self.creates_temporary_object |= is_temporary;
+                self.facts.has_schema_change |=
+                    matches!(kind, StatementKind::SchemaWrite | StatementKind::Vacuum)
+                        && !is_temporary;
             }
             _ => {}
         }
@@ -212,6 +218,7 @@ mod tests {
             Some(TransactionFacts {
                 may_have_written,
                 may_lack_begin,
+                has_schema_change: false,
             })
         };
         let (reader, writer) = (create_facts(false, false), create_facts(true, false));

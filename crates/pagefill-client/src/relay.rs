@@ -33,7 +33,8 @@ impl Sender {
         let mut config = (config.clone()).with_token(self.token.as_deref().unwrap_or_default())?;
         config.client_name = self.is_native.then(|| HeaderValue::from_static(name));
         if let Some(deadline) = self.deadline {
-            config.timeout = config.timeout.min(deadline - Instant::now());
+            config.schema_change_timeout = deadline - Instant::now();
+            config.timeout = config.timeout.min(config.schema_change_timeout);
         }
         Ok(config)
     }

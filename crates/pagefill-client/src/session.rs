@@ -158,7 +158,8 @@ impl Session {
             mut next_state,
             application_key,
         } = prepared;
-        let deadline = Instant::now() + self.router.config.timeout;
+        let timeout = (self.router.config).get_request_timeout(effects.facts.has_schema_change);
+        let deadline = Instant::now() + timeout;
         let leaves_state = effects.may_leave_transaction || !next_state.is_empty();
         // Each repetition of an application's keyed request gets the same stream, in another session.
         let is_replayable = !self.has_transient_setting && application_key.is_none();

@@ -48,7 +48,8 @@ pub use message::{
     grant::Grant,
     idempotency::{ClientAttempt, IdempotencyKey},
     status::{
-        Failover, NodeState, NodeStatus, Restoration, TenantListEntry, TenantState, TenantStatus,
+        Failover, NodeState, NodeStatus, Restoration, SchemaChangeStatus, TenantListEntry,
+        TenantState, TenantStatus,
     },
     workload::{MAX_INLINE_PARSE_BYTES, ParsedPipeline, run_parser},
 };

@@ -151,11 +151,11 @@ pub struct NodeOptions {
     )]
     pub transaction_idle_timeout: Duration,
 
-    /// Most page data that one transaction may change; it is held in memory until it is durable
+    /// Most page data that one transaction may change
     #[arg(
         long,
         env = "PAGEFILL_MAX_TRANSACTION_SIZE",
-        default_value = "2GiB",
+        default_value = "128GiB",
         value_name = "SIZE"
     )]
     pub max_transaction_size: ByteSize,

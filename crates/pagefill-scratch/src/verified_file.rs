@@ -108,6 +108,11 @@ impl VerifiedFile {
         tempfile::tempfile().map(Self::new)
     }
 
+    pub fn create_unlinked_in(directory: &std::path::Path) -> io::Result<Self> {
+        let _call = FileCall::begin_call();
+        tempfile::tempfile_in(directory).map(Self::new)
+    }
+
     /// Returns the file, for calls that neither read nor change its contents, such as `fallocate`.
     pub fn get_unverified_file(&self) -> &Arc<File> {
         &self.file

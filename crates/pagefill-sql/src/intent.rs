@@ -85,6 +85,18 @@ pub fn has_write_statement(requests: &[StreamRequest], stored_sql: &StoredSql) -
     has_write
 }
 
+/// Returns whether a statement of `requests` changes the schema or is a VACUUM.
+pub fn has_schema_change(requests: &[StreamRequest], stored_sql: &StoredSql) -> bool {
+    let mut has_change = false;
+    stored_sql.visit_statements(requests, |sql, _| {
+        has_change = has_change
+            || sql
+                .iter_statements()
+                .any(|statement| statement.is_schema_change());
+    });
+    has_change
+}
+
 /// Returns whether `requests`, on a new stream, may read a page after they have committed a write.
 pub fn may_read_after_commit(requests: &[StreamRequest]) -> bool {
     let (mut is_in_transaction, mut has_written, mut has_later_read) = (false, false, false);

@@ -44,10 +44,11 @@ pub use executor::RowCounts;
 pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use failure::{FileFailure, LostResult, OverdueCause};
 pub use intent::{
-    Intent, classify_requests, has_write_statement, may_commit, may_read_after_commit,
+    Intent, classify_requests, has_schema_change, has_write_statement, may_commit,
+    may_read_after_commit,
 };
 pub use limits::Limits;
-pub use pacing::Pacer;
+pub use pacing::{CANCELLATION_CAUSE, Pacer, PageAccess};
 pub use pagefill_scratch::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use profile::ClientProfile;
 pub use sandbox::Access;
@@ -55,5 +56,5 @@ pub use schema_cache::SchemaSource;
 pub use session::Session;
 pub use stored_sql::StoredSql;
 pub use stream_effects::StreamEffects;
-pub use temporary_file::TemporaryFile;
+pub use temporary_file::{TemporaryFile, record_temporary_file_error};
 pub use verification::Verifier;

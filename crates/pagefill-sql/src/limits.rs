@@ -16,6 +16,14 @@ pub struct Limits {
         value_parser = humantime::parse_duration
     )]
     pub statement_timeout: Duration,
+    /// Replaces --statement-timeout and --transaction-timeout for a VACUUM, a schema change and the rest of its transaction
+    #[arg(
+        long,
+        env = "PAGEFILL_SCHEMA_CHANGE_TIMEOUT",
+        default_value = "6h",
+        value_parser = humantime::parse_duration
+    )]
+    pub schema_change_timeout: Duration,
     /// Longest time for which a transaction may start statements
     #[arg(
         long,

@@ -5,6 +5,15 @@ use std::sync::Arc;
 /// Progress callbacks between two calls of [`Pacer::pace`], which is some tens of microseconds.
 pub(crate) const STEPS_PER_PACE: u64 = 8;
 
+/// The cause in the error of a statement for which [`Pacer::is_cancelled`] holds.
+pub const CANCELLATION_CAUSE: &str = "an operator has cancelled the statement";
+
+#[derive(Clone, Copy, Debug)]
+pub enum PageAccess {
+    Read,
+    Write,
+}
+
 /// Controls one request on a blocking thread.
 pub trait Pacer: Send + Sync {
     /// May block until the request has a core. Returns false, from then on, if it must stop.
@@ -13,6 +22,15 @@ pub trait Pacer: Send + Sync {
     fn release_core(&self);
     /// Returns false if the request must not commit. After true, it is never stopped.
     fn begin_commit(&self) -> bool;
+    /// Called before each statement that has the timeout of a schema change.
+    fn begin_schema_change(&self, _sql: &str) {}
+    /// Called for each page that a write transaction reads from its file or writes to it.
+    fn count_page(&self, _access: PageAccess) {}
+    /// Returns whether an operator has stopped the request. Unlike other stops, that fails its
+    /// statements one by one, also after a commit.
+    fn is_cancelled(&self) -> bool {
+        false
+    }
 }
 
 /// The progress of one request, which runs on one thread.

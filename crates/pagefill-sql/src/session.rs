@@ -33,7 +33,8 @@ pub struct Session {
     spool: Option<SpoolReader>,
     is_closed: bool,
     initial_foreign_keys: bool,
-    default_statement_timeout: Duration,
+    /// The statement and transaction timeouts of the session's limits.
+    default_timeouts: (Duration, Duration),
     /// Estimated size of the current pipeline's response.
     response_bytes: u64,
     /// Present from `enable_row_encoding` to `encode_response`.
@@ -54,7 +55,7 @@ impl Session {
     ) -> rusqlite::Result<Self> {
         Ok(Self {
             initial_foreign_keys: connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY)?,
-            default_statement_timeout: limits.statement_timeout,
+            default_timeouts: (limits.statement_timeout, limits.transaction_timeout),
             executor: Executor::new(connection, limits, take_file_failure)?,
             stored_sql: StoredSql::default(),
             spool: None,
@@ -84,7 +85,10 @@ impl Session {
 
     /// Applies to the following requests. `None` restores the timeout of the session's limits.
     pub fn set_statement_timeout(&mut self, timeout: Option<Duration>) {
-        self.executor.limits.statement_timeout = timeout.unwrap_or(self.default_statement_timeout);
+        let (limits, (statement, transaction)) = (&mut self.executor.limits, self.default_timeouts);
+        limits.statement_timeout = timeout.unwrap_or(statement);
+        // Otherwise the transaction of a long statement could not commit.
+        limits.transaction_timeout = transaction.max(2 * timeout.unwrap_or_default());
     }
 
     /// Applies to the following requests. A new session serves [`ClientProfile::Hrana`].

@@ -11,6 +11,11 @@ thread_local! {
     static LAST_ERROR: Cell<Option<String>> = const { Cell::new(None) };
 }
 
+/// Gives the running statement's error the `cause` of a failure in another kind of temporary file.
+pub fn record_temporary_file_error(cause: String) {
+    LAST_ERROR.set(Some(cause));
+}
+
 /// Returns the cause of the last failed read or write of a temporary file on this thread.
 pub(crate) fn take_temporary_file_error() -> Option<String> {
     LAST_ERROR.take()

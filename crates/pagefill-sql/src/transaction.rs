@@ -4,7 +4,7 @@
 //! When a transaction ends without the client's request, it stays open to the client and refuses
 //! every statement until ROLLBACK.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefill_hrana::{Changes, Error, Stmt};
 use rusqlite::TransactionState as LockState;
@@ -19,6 +19,9 @@ pub(crate) struct TransactionState {
     pub is_read_only: bool,
     /// False if SAVEPOINT has opened the transaction.
     pub has_begin: bool,
+    /// Whether the running statement, or an earlier one of the transaction, is a schema change.
+    /// A migration that rebuilds a table copies its rows between two of them.
+    pub has_schema_change: bool,
     /// Whether a request of Knex's form has opened the transaction.
     has_knex_begin: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
@@ -36,6 +39,7 @@ impl Default for TransactionState {
         Self {
             is_read_only: false,
             has_begin: false,
+            has_schema_change: false,
             has_knex_begin: false,
             accepts_begin: false,
             started_at: Instant::now(),
@@ -53,6 +57,8 @@ pub(crate) struct RequestState {
     pub closes_stream: bool,
     /// Whether it has run a statement that is not in the log of the open transaction.
     pub has_unlogged_statement: bool,
+    /// Whether a statement has had the timeout of a schema change.
+    has_schema_change: bool,
 }
 
 impl Default for RequestState {
@@ -62,6 +68,7 @@ impl Default for RequestState {
             begin_error: None,
             closes_stream: false,
             has_unlogged_statement: false,
+            has_schema_change: false,
         }
     }
 }
@@ -125,11 +132,17 @@ impl Executor {
                 ..TransactionState::default()
             };
         }
+        let had_schema_change = self.transaction.has_schema_change;
+        if had_schema_change || statement.is_schema_change() {
+            self.begin_schema_change(statement.sql);
+        }
         let result = self.run_in_transaction(|executor| match executor.transaction.log.take() {
             Some(log) => executor.run_with_log(log, statement, stmt, sink),
             None => executor.execute_statement(statement, stmt, sink),
         });
         self.request.has_unlogged_statement |= self.transaction.log.is_none();
+        self.transaction.has_schema_change &=
+            (had_schema_change || result.is_ok()) && !self.connection.is_autocommit();
         match &result {
             Ok(_) => self.transaction.is_read_only |= kind == StatementKind::BeginReadOnly,
             // A write fails like this after OR ROLLBACK, ON CONFLICT ROLLBACK or RAISE(ROLLBACK).
@@ -148,6 +161,28 @@ impl Executor {
         }
         self.track_knex_transaction(stmt, result.as_ref().err());
         result
+    }
+
+    fn begin_schema_change(&mut self, sql: &str) {
+        if self.check_write_access().is_ok() {
+            (
+                self.transaction.has_schema_change,
+                self.request.has_schema_change,
+            ) = (true, true);
+            (self.sandbox.lock().progress.pacer.iter())
+                .for_each(|pacer| pacer.begin_schema_change(sql));
+        }
+    }
+
+    /// Returns the name and the value of the timeout of the transaction and of the request.
+    fn get_transaction_timeout(&self) -> (&'static str, Duration) {
+        let limits = &self.limits;
+        match self.transaction.has_schema_change || self.request.has_schema_change {
+            true if limits.schema_change_timeout > limits.transaction_timeout => {
+                ("schema-change-timeout", limits.schema_change_timeout)
+            }
+            _ => ("transaction-timeout", limits.transaction_timeout),
+        }
     }
 
     /// Calls `run`, and aborts the client's transaction if that fails and SQLite's has ended. Every
@@ -208,9 +243,9 @@ impl Executor {
     /// Checks that the request may start a statement of `kind` outside a transaction.
     fn check_request(&mut self, kind: StatementKind) -> Result<(), Error> {
         // A request holds the write lock from its first write to its end, as a transaction does.
-        let timeout = self.limits.transaction_timeout;
+        let (name, timeout) = self.get_transaction_timeout();
         if self.request.started_at.elapsed() > timeout {
-            let message = format!("the request exceeded transaction-timeout {timeout:?}");
+            let message = format!("the request exceeded {name} {timeout:?}");
             return Err(Error::new("TRANSACTION_TIMEOUT", message));
         }
         let request = &mut self.request;
@@ -297,13 +332,13 @@ impl Executor {
 
     /// Rolls back a transaction that is older than transaction-timeout, which releases its locks.
     pub fn enforce_transaction_timeout(&mut self) {
-        let timeout = self.limits.transaction_timeout;
+        let (name, timeout) = self.get_transaction_timeout();
         let started_at = self.transaction.started_at.min(self.request.started_at);
         if !self.connection.is_autocommit() && started_at.elapsed() > timeout {
             // If this fails, the next call tries again.
             let _ = self.roll_back_connection();
             let message = format!(
-                "the transaction exceeded transaction-timeout {timeout:?} and cannot commit; send ROLLBACK"
+                "the transaction exceeded {name} {timeout:?} and cannot commit; send ROLLBACK"
             );
             self.transaction.abort_error = Some(Error::new("TRANSACTION_TIMEOUT", message));
         }

@@ -25,7 +25,7 @@ use crate::{
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     run_ahead::RunAhead,
-    spill::SpillCounter,
+    temporary_file::forbid_large_files,
     verification::VerifierConnection,
     vfs::open_connection,
 };
@@ -59,6 +59,15 @@ pub trait WriteAdmission: Send + Sync {
     /// Returns the last commit that is known to be durable. Without one, no transaction is verified.
     fn get_durable_txid(&self) -> Option<Txid> {
         None
+    }
+    /// Uploads the request's `changes`, and sets the `uploaded_layer` of the last. Unless `is_committed`,
+    /// that is about to commit, and nothing need be done if the request may commit again.
+    fn upload_changes(
+        &self,
+        _changes: &[Arc<Change>],
+        _is_committed: bool,
+    ) -> Result<(), FileError> {
+        Ok(())
     }
     /// Submits the commits of a request that is losing the write lock, and refuses its later writes.
     /// Its [`Execution`] omits them. It is not called on the request's thread.
@@ -105,6 +114,16 @@ impl WriteAccess {
 
     pub(crate) fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
         (self.admission.as_ref()).map_or(Ok(()), |admission| admission.admit_write(stage))
+    }
+
+    pub(crate) fn upload_changes(
+        &self,
+        changes: &[Arc<Change>],
+        is_committed: bool,
+    ) -> Result<(), FileError> {
+        (self.admission.as_ref()).map_or(Ok(()), |admission| {
+            admission.upload_changes(changes, is_committed)
+        })
     }
 
     pub(crate) fn set_holder(&self, file: Weak<Mutex<LiveFile>>) {
@@ -304,8 +323,6 @@ impl Database {
         };
         let session = open_connection(file.clone()).and_then(|connection| {
             observe_vacuums(&connection, vacuum_page_count);
-            // SAFETY: only `LiveFile::write` uses it, and `file` belongs to this connection alone.
-            file.lock().spills = Some(unsafe { SpillCounter::new(&connection) });
             Session::new(connection, self.options.limits.clone(), take_failure)
         });
         match session {
@@ -400,6 +417,9 @@ impl Database {
         }
         let mut file = connection.file.lock();
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
+        forbid_large_files();
+        // After a failure the changes are uploaded like any large entry, for which reads wait.
+        _ = file.upload_spilled_changes(None);
         // Its admission may refer to the owner, which keeps the connections of open streams.
         file.write_access = None;
         if file.pacer.take().is_some() {

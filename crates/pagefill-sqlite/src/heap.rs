@@ -103,6 +103,11 @@ pub unsafe fn install_allocator() -> rusqlite::Result<()> {
             ffi::SQLITE_CONFIG_MALLOC,
             &raw const methods,
         ))?;
+        // SQLite allocates this buffer whole, and its default of 64 KiB would end an inline run.
+        check_code(ffi::sqlite3_config(
+            ffi::SQLITE_CONFIG_STMTJRNL_SPILL,
+            8 << 10,
+        ))?;
         check_code(ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0))
     }
 }

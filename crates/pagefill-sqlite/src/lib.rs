@@ -1,7 +1,7 @@
 //! Runs SQLite on a volume.
 //!
-//! SQLite sees an ordinary rollback-mode file with its journal in memory. Behind that, a shared
-//! lock is a snapshot of the volume, writes collect in memory, and a commit hands them to the
+//! SQLite sees an ordinary rollback-mode file. Behind that, a shared lock is a snapshot of the
+//! volume, writes collect in memory or in a temporary file, and a commit hands them to the
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
 mod auto_vacuum;
@@ -12,6 +12,7 @@ mod dependency;
 mod full_text;
 mod heap;
 mod index_search;
+mod journal;
 mod live_file;
 mod miss;
 mod placeholder;
@@ -20,7 +21,6 @@ mod quota;
 mod round;
 mod run_ahead;
 mod sketch;
-mod spill;
 mod temporary_file;
 mod trace;
 mod transaction;

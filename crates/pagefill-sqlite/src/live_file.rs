@@ -10,25 +10,23 @@ use std::{
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
 use pagefill_runtime::inline;
-use pagefill_sql::{FileFailure, OverdueCause, Pacer, SchemaSource};
+use pagefill_sql::{FileFailure, OverdueCause, Pacer, PageAccess, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::{
     FileError, WriteAccess, WriteGuard, WriteStage,
     dependency::Dependency,
     miss::MissResolver,
     quota::compute_size_limit,
-    spill::SpillCounter,
+    temporary_file::{allow_large_files, forbid_large_files},
     transaction::{Transaction, require_transaction},
     vfs::{CHANGE_COUNTER_OFFSET, DatabaseFile, invalidate_page_cache},
 };
 
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a large transaction waits for others to free the page memory.
-const MEMORY_TIMEOUT: Duration = Duration::from_secs(20);
 const SCHEMA_VERSION_OFFSET: usize = 40;
 /// The hot set sees no cache hit, so it would forget the hottest pages if the cache lasted.
 const MAX_PAGE_CACHE_AGE: Duration = Duration::from_secs(5);
@@ -65,11 +63,8 @@ pub(crate) struct LiveFile {
     max_transaction_bytes: u64,
     transaction: Option<Transaction>,
     memory: TransactionMemory,
-    /// Whether the transaction has added a page that `memory` refused.
-    is_over_reservation: bool,
-    /// Whether the request's last write followed a spill of any of the connection's databases.
-    may_have_spilled: bool,
-    pub spills: Option<SpillCounter>,
+    /// Whether the transaction is a VACUUM that is replacing every page.
+    is_overwriting: bool,
     pub is_writing: bool,
     /// Kept by the session: whether every write statement of the transaction is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
@@ -83,7 +78,7 @@ pub(crate) struct LiveFile {
     pub write_guard: Option<WriteGuard>,
     pub lock_state: LockState,
     changes: Vec<Arc<Change>>,
-    change_page_count: u64,
+    change_bytes: u64,
     /// The state before the first of `changes`.
     pre_commit_snapshot: Option<Arc<Snapshot>>,
     /// Shared by the database's connections.
@@ -129,9 +124,7 @@ impl LiveFile {
             find_overdue_cause: Box::new(|| None),
             generation: volume.get_generation(),
             memory: TransactionMemory::new(volume.clone()),
-            is_over_reservation: false,
-            may_have_spilled: false,
-            spills: None,
+            is_overwriting: false,
             volume,
             max_transaction_bytes,
             transaction: None,
@@ -145,7 +138,7 @@ impl LiveFile {
             write_guard: None,
             lock_state: LockState::Kept,
             changes: Vec::new(),
-            change_page_count: 0,
+            change_bytes: 0,
             pre_commit_snapshot: None,
             published_snapshot,
             fixed_snapshot: None,
@@ -162,7 +155,8 @@ impl LiveFile {
     }
 
     pub fn start_request(&mut self) {
-        self.may_have_spilled = false;
+        forbid_large_files();
+        self.update_temporary_space();
         self.take_failure();
         if let Some(access) = self
             .write_access
@@ -261,7 +255,8 @@ impl LiveFile {
 
     pub fn take_changes(&mut self) -> Vec<Arc<Change>> {
         self.unpublish_snapshot();
-        self.change_page_count = 0;
+        self.change_bytes = 0;
+        self.memory.end_request();
         std::mem::take(&mut self.changes)
     }
 
@@ -269,11 +264,13 @@ impl LiveFile {
         let error = self.last_error.take()?;
         let has_failed_read = std::mem::take(&mut self.has_failed_read);
         let create_failure = match error {
-            FileError::Overdue | FileError::TemporaryFileStalled => FileFailure::Overdue,
+            FileError::Overdue | FileError::TemporaryFileStalled | FileError::Cancelled => {
+                FileFailure::Overdue
+            }
             _ if has_failed_read => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
             FileError::LockTimeout(_) => FileFailure::LockTimeout,
-            FileError::QuotaExceeded(_) | FileError::TransactionTooLarge(_) => FileFailure::Full,
+            _ if error.is_full() => FileFailure::Full,
             _ => FileFailure::Other,
         };
         Some(create_failure(error.to_string()))
@@ -320,15 +317,37 @@ impl LiveFile {
         }
     }
 
-    /// Waits until the transaction may hold `byte_count` bytes and another page.
-    fn reserve_memory(&mut self, byte_count: u64) -> Result<(), FileError> {
+    /// Chooses the directory of the temporary files that a write transaction creates from now on.
+    fn update_temporary_space(&self) {
+        if self.is_writing {
+            allow_large_files(&self.volume, self.get_length());
+        }
+    }
+
+    /// Returns the error of a request that its pacer has stopped.
+    fn report_stop(&self) -> FileError {
+        match (self.pacer.as_ref()).is_some_and(|pacer| pacer.is_cancelled()) {
+            true => FileError::Cancelled,
+            false => FileError::Aborted,
+        }
+    }
+
+    /// Uploads the request's changes, and `next_change`, if one has spilled and no layer holds them all.
+    /// Others still read the state before them, and so need not wait.
+    pub fn upload_spilled_changes(
+        &mut self,
+        next_change: Option<&Arc<Change>>,
+    ) -> Result<(), FileError> {
+        let changes = self.changes.iter().chain(next_change);
+        let is_uploaded = |change: &Arc<Change>| change.uploaded_layer.get().is_some();
+        if changes.clone().next_back().is_none_or(is_uploaded)
+            || !changes.clone().any(|change| change.has_spilled())
+        {
+            return Ok(());
+        }
         prepare_to_block(&self.pacer)?;
-        let reserve = async { timeout(MEMORY_TIMEOUT, self.memory.reserve(byte_count)).await };
-        block_on(reserve).map_err(|_| {
-            FileError::Refused(format!(
-                "other large transactions have filled half of --page-memory for {MEMORY_TIMEOUT:?}; try again"
-            ))
-        })
+        let access = self.write_access.as_ref().ok_or(FileError::NotOwner)?;
+        access.upload_changes(&Vec::from_iter(changes.cloned()), next_change.is_none())
     }
 
     /// Fails if SQLite has gone on after a failed read.
@@ -387,7 +406,12 @@ impl DatabaseFile for LiveFile {
         }
         self.dependency.conflict_txid = Default::default();
         self.is_writing = true;
+        self.update_temporary_space();
         Ok(())
+    }
+
+    fn begin_overwrite(&mut self) {
+        self.is_overwriting = true;
     }
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
@@ -418,6 +442,14 @@ impl DatabaseFile for LiveFile {
             )),
         };
         let result = transaction.read(offset, buffer, |snapshot, page_number, page| {
+            // SQLite reads a page only to replace it. A free one may never have been fetched.
+            if self.is_overwriting && page_number > 1 {
+                page.fill(0);
+                return Ok(());
+            }
+            if let Some(pacer) = self.pacer.as_ref().filter(|_| self.is_writing) {
+                pacer.count_page(PageAccess::Read);
+            }
             self.misses.observe_read(page_number);
             let txid = loop {
                 match snapshot.read_page(page_number, page)? {
@@ -466,29 +498,25 @@ impl DatabaseFile for LiveFile {
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
         self.check_size_quota(offset + data.len() as u64)?;
-        let may_be_spill = (self.spills.as_ref()).is_some_and(|spills| spills.take_count() > 0);
-        // A rollback's first write looks like a spill if a temporary table has spilled.
-        let is_spilling =
-            std::mem::replace(&mut self.may_have_spilled, may_be_spill) && may_be_spill;
-        let transaction = require_transaction(&mut self.transaction)?;
-        let page_count = transaction.written_pages.len() as u64;
-        let byte_count = self.volume.page_size.to_byte_count(page_count);
-        if self.is_over_reservation || !transaction.has_written_page(offset) {
-            if self.memory.try_reserve(byte_count) {
-                self.is_over_reservation = false;
-            } else if transaction.is_page_unchanged(offset, data)? {
-                return Ok(());
-            } else if is_spilling && self.is_over_reservation {
-                self.reserve_memory(byte_count)?;
-                self.is_over_reservation = false;
-            } else {
-                // A rollback must not wait. Like a commit, it adds at most the pages of SQLite's cache.
-                self.is_over_reservation = true;
+        if let Some(max_bytes) = self.memory.find_exceeded_limit() {
+            return Err(FileError::RequestTooLarge(max_bytes));
+        }
+        let pages = &mut require_transaction(&mut self.transaction)?.written_pages;
+        if let Some(pacer) = &self.pacer {
+            pacer.count_page(PageAccess::Write);
+            // A rollback, and the last step of a VACUUM, have no progress callback.
+            if pages.has_spilled() && !pacer.pace() {
+                return Err(self.report_stop());
             }
         }
-        // The request's earlier commits are in memory until it ends, so they share the limit.
-        let committed_bytes = self.volume.page_size.to_byte_count(self.change_page_count);
-        let max_bytes = self.max_transaction_bytes.saturating_sub(committed_bytes);
+        if !self.memory.try_reserve(pages) {
+            if inline::deny_blocking() {
+                return Err(FileError::Aborted);
+            }
+            pages.spill_pages(&self.volume)?;
+            self.update_temporary_space();
+        }
+        let max_bytes = self.max_transaction_bytes.saturating_sub(self.change_bytes);
         let result = require_transaction(&mut self.transaction)?.write(offset, data, max_bytes);
         result.map_err(|error| match error {
             FileError::TransactionTooLarge(_) => {
@@ -499,7 +527,7 @@ impl DatabaseFile for LiveFile {
     }
 
     fn truncate(&mut self, length: u64) -> Result<(), FileError> {
-        require_transaction(&mut self.transaction).map(|transaction| transaction.truncate(length))
+        require_transaction(&mut self.transaction)?.truncate(length)
     }
 
     fn get_length(&self) -> u64 {
@@ -509,29 +537,36 @@ impl DatabaseFile for LiveFile {
     fn commit(&mut self) -> Result<(), FileError> {
         self.check_reads()?;
         let transaction = require_transaction(&mut self.transaction)?;
-        if transaction.written_pages.is_empty() {
+        if transaction.written_pages.count_pages() == 0 {
             return Ok(());
         }
         // The quota may have been lowered since pages were spilled.
         let length = transaction.get_length();
         self.check_size_quota(length)?;
-        self.acquire_write_lock(WriteStage::Commit)?;
         let transaction = require_transaction(&mut self.transaction)?;
         let pages = std::mem::take(&mut transaction.written_pages);
-        let (snapshot, page_count) = (transaction.snapshot.clone(), transaction.page_count);
+        let snapshot = transaction.snapshot.clone();
+        let change = snapshot.create_change(pages, transaction.page_count)?;
+        // Until its first commit a request can be stopped, and the failure of an upload undoes it.
+        if change.has_spilled() && self.changes.is_empty() {
+            self.acquire_write_lock(WriteStage::Begin)?;
+            self.upload_spilled_changes(Some(&change))?;
+        }
+        self.acquire_write_lock(WriteStage::Commit)?;
         if !inline::begin_commit()
             || self
                 .pacer
                 .as_ref()
                 .is_some_and(|pacer| !pacer.begin_commit())
         {
-            return Err(FileError::Aborted);
+            return Err(self.report_stop());
         }
         self.publish_snapshot(snapshot.clone());
-        let change = snapshot
-            .commit(pages, page_count)
+        snapshot
+            .append_change(change.clone())
             .inspect_err(|_| self.unpublish_snapshot())?;
-        self.change_page_count += change.pages.len() as u64;
+        self.change_bytes += change.count_bytes();
+        self.memory.add_commit(&change);
         let pages = change.pages.iter().map(|(page_number, _)| *page_number);
         let pages = pages
             .filter(|page| *page > 1)
@@ -546,7 +581,10 @@ impl DatabaseFile for LiveFile {
     }
 
     fn unlock(&mut self, keeps_read: bool) {
-        (self.is_writing, self.is_over_reservation) = (false, false);
+        if std::mem::take(&mut self.is_writing) {
+            forbid_large_files();
+        }
+        self.is_overwriting = false;
         self.memory.release();
         self.transaction = self.transaction.take().filter(|_| keeps_read);
         match &mut self.transaction {

@@ -91,7 +91,7 @@ impl DatabaseFile for SpeculativeFile {
     }
 
     fn truncate(&mut self, length: u64) -> Result<(), FileError> {
-        require_transaction(&mut self.transaction).map(|transaction| transaction.truncate(length))
+        require_transaction(&mut self.transaction)?.truncate(length)
     }
 
     fn get_length(&self) -> u64 {

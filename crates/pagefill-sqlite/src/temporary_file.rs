@@ -1,10 +1,56 @@
-//! Presents a [`TemporaryFile`] to the VFS.
+//! SQLite's temporary files: in `TMPDIR`, or beside the database for the writes of a large one.
 
-use std::io::{self, ErrorKind};
+use std::{
+    cell::RefCell,
+    io::{self, ErrorKind},
+    path::PathBuf,
+    sync::Arc,
+};
 
-use pagefill_sql::TemporaryFile;
+use pagefill_runtime::inline;
+use pagefill_sql::{TemporaryFile, record_temporary_file_error};
+use pagefill_volume::{ScratchFile, Volume, VolumeError};
+use parking_lot::Mutex;
 
-use crate::vfs::{DatabaseFile, FileError};
+use crate::vfs::{DatabaseFile, FileError, SharedFile};
+
+/// A file beside a database may be this many times as large, or `MIN_LARGE_FILE_LIMIT`.
+const LARGE_FILE_SIZE_RATIO: u64 = 4;
+const MIN_LARGE_FILE_LIMIT: u64 = 4 << 30;
+
+thread_local! {
+    /// SQLite does not say which connection opens a temporary file.
+    static LARGE_FILE_SPACE: RefCell<Option<LargeFileSpace>> = const { RefCell::new(None) };
+}
+
+#[derive(Clone)]
+struct LargeFileSpace {
+    directory: PathBuf,
+    max_bytes: u64,
+}
+
+/// Makes this thread create its files beside `volume`, if its database of `database_bytes` is large.
+/// The copy of a VACUUM, the sort of an index and a journal all grow with the database.
+pub(crate) fn allow_large_files(volume: &Volume, database_bytes: u64) {
+    if database_bytes > volume.get_spill_threshold() {
+        LARGE_FILE_SPACE.set(Some(LargeFileSpace {
+            directory: volume.get_scratch_directory().to_owned(),
+            max_bytes: (LARGE_FILE_SIZE_RATIO * database_bytes).max(MIN_LARGE_FILE_LIMIT),
+        }));
+    }
+}
+
+/// Makes this thread create its files in `TMPDIR`.
+pub(crate) fn forbid_large_files() {
+    LARGE_FILE_SPACE.set(None);
+}
+
+pub(crate) fn create_temporary_file() -> SharedFile {
+    match LARGE_FILE_SPACE.with_borrow(Clone::clone) {
+        Some(space) => Arc::new(Mutex::new(LargeFile { space, file: None })),
+        None => Arc::new(Mutex::new(TemporaryFile::default())),
+    }
+}
 
 fn convert_error(error: io::Error) -> FileError {
     match error.kind() {
@@ -13,16 +59,7 @@ fn convert_error(error: io::Error) -> FileError {
     }
 }
 
-/// The file has one user, so it needs no locks or snapshots.
 impl DatabaseFile for TemporaryFile {
-    fn begin_read(&mut self) -> Result<(), FileError> {
-        Ok(())
-    }
-
-    fn begin_write(&mut self) -> Result<(), FileError> {
-        Ok(())
-    }
-
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
         let length = self.read_at(offset, buffer).map_err(convert_error)?;
         buffer[length..].fill(0);
@@ -40,10 +77,58 @@ impl DatabaseFile for TemporaryFile {
     fn get_length(&self) -> u64 {
         TemporaryFile::get_length(self)
     }
+}
 
-    fn commit(&mut self) -> Result<(), FileError> {
-        Ok(())
+/// It is created by its first write.
+struct LargeFile {
+    space: LargeFileSpace,
+    file: Option<ScratchFile>,
+}
+
+fn report_error(error: VolumeError) -> FileError {
+    record_temporary_file_error(error.to_string());
+    error.into()
+}
+
+impl LargeFile {
+    /// Returns the file, if it may have `length` bytes.
+    fn prepare_file(&mut self, length: u64) -> Result<&mut ScratchFile, FileError> {
+        let LargeFileSpace {
+            directory,
+            max_bytes,
+        } = &self.space;
+        if inline::deny_blocking() {
+            return Err(FileError::Aborted);
+        }
+        if length > *max_bytes {
+            record_temporary_file_error(format!(
+                "one temporary file exceeds {max_bytes} bytes, the limit for a database of this size"
+            ));
+            return Err(FileError::TemporarySpaceFull);
+        }
+        let file = (self.file.take()).map_or_else(|| ScratchFile::create(directory), Ok);
+        Ok(self.file.insert(file.map_err(report_error)?))
+    }
+}
+
+impl DatabaseFile for LargeFile {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
+        let length = (self.file.as_ref()).map_or(Ok(0), |file| file.read_at(offset, buffer));
+        let length = length.map_err(report_error)?;
+        buffer[length..].fill(0);
+        Ok(length > 0)
     }
 
-    fn unlock(&mut self, _keeps_read: bool) {}
+    fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+        let file = self.prepare_file(offset + data.len() as u64)?;
+        file.write_at(offset, data).map_err(report_error)
+    }
+
+    fn truncate(&mut self, length: u64) -> Result<(), FileError> {
+        (self.prepare_file(length)?.set_length(length)).map_err(report_error)
+    }
+
+    fn get_length(&self) -> u64 {
+        self.file.as_ref().map_or(0, ScratchFile::get_length)
+    }
 }

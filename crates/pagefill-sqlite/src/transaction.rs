@@ -1,10 +1,10 @@
 //! A snapshot and the uncommitted writes over it, addressed by byte offset as SQLite addresses a file.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefill_format::{PageNumber, PageSize};
-use pagefill_volume::{Snapshot, Volume};
+use pagefill_volume::{Snapshot, Volume, WrittenPages};
 
 use crate::FileError;
 
@@ -14,7 +14,7 @@ const FILE_FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
 pub(crate) struct Transaction {
     pub snapshot: Arc<Snapshot>,
     pub page_count: u32,
-    pub written_pages: BTreeMap<PageNumber, Bytes>,
+    pub written_pages: WrittenPages,
     page_size: PageSize,
 }
 
@@ -27,7 +27,7 @@ impl Transaction {
         Self {
             page_count: snapshot.page_count,
             snapshot,
-            written_pages: BTreeMap::new(),
+            written_pages: WrittenPages::default(),
             page_size: volume.page_size,
         }
     }
@@ -49,10 +49,10 @@ impl Transaction {
             offset as usize % page_size,
         );
         let fill_page = |page: &mut [u8]| {
-            match self.written_pages.get(&page_number) {
-                Some(written) => page.copy_from_slice(written),
-                None if page_number > self.snapshot.page_count => page.fill(0),
-                None => read_page(&self.snapshot, page_number, page)?,
+            match self.written_pages.read_page(page_number, page)? {
+                true => {}
+                false if page_number > self.snapshot.page_count => page.fill(0),
+                false => read_page(&self.snapshot, page_number, page)?,
             }
             if page_number == 1 && page[FILE_FORMAT_VERSIONS] == [2, 2] {
                 page[FILE_FORMAT_VERSIONS].fill(1);
@@ -72,22 +72,6 @@ impl Transaction {
         Ok(true)
     }
 
-    /// Returns whether a write at `offset` replaces a page that the transaction holds already.
-    pub fn has_written_page(&self, offset: u64) -> bool {
-        let page_number = (offset / self.page_size.get() as u64) as PageNumber + 1;
-        self.written_pages.contains_key(&page_number)
-    }
-
-    /// Returns whether the snapshot's page at `offset` is local and reads as `data`.
-    pub fn is_page_unchanged(&self, offset: u64, data: &[u8]) -> Result<bool, FileError> {
-        let (mut page, mut is_local) = (vec![0; data.len()], false);
-        self.read(offset, &mut page, |snapshot, page_number, page| {
-            is_local = snapshot.read_page(page_number, page)?.is_some();
-            Ok(())
-        })?;
-        Ok(is_local && page == data)
-    }
-
     /// `max_bytes` limits the pages that the transaction holds.
     pub fn write(&mut self, offset: u64, data: &[u8], max_bytes: u64) -> Result<(), FileError> {
         if data.len() != self.page_size.get() || !offset.is_multiple_of(data.len() as u64) {
@@ -95,21 +79,21 @@ impl Transaction {
         }
         if self
             .page_size
-            .to_byte_count(self.written_pages.len() as u64)
+            .to_byte_count(self.written_pages.count_pages())
             >= max_bytes
         {
             return Err(FileError::TransactionTooLarge(max_bytes));
         }
         let page_number = (offset / data.len() as u64) as PageNumber + 1;
         self.written_pages
-            .insert(page_number, Bytes::copy_from_slice(data));
+            .insert_page(page_number, Bytes::copy_from_slice(data));
         self.page_count = self.page_count.max(page_number);
         Ok(())
     }
 
-    pub fn truncate(&mut self, length: u64) {
+    pub fn truncate(&mut self, length: u64) -> Result<(), FileError> {
         self.page_count = (length / self.page_size.get() as u64) as u32;
-        self.written_pages.split_off(&(self.page_count + 1));
+        Ok(self.written_pages.truncate(self.page_count)?)
     }
 
     pub fn get_length(&self) -> u64 {
@@ -117,7 +101,7 @@ impl Transaction {
     }
 
     pub fn discard_writes(&mut self) {
-        self.written_pages.clear();
+        self.written_pages = WrittenPages::default();
         self.page_count = self.snapshot.page_count;
     }
 }

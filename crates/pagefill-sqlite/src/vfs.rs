@@ -1,6 +1,6 @@
 //! The SQLite VFS: all of the crate's foreign-function code.
 //!
-//! It forwards the main database file and each temporary file to a `DatabaseFile`.
+//! It forwards the main database file, its journals and each temporary file to a `DatabaseFile`.
 
 mod temporary_database;
 
@@ -13,10 +13,15 @@ use std::{
     time::Duration,
 };
 
-use pagefill_sql::TemporaryFile;
+use pagefill_sql::CANCELLATION_CAUSE;
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, ffi};
+
+use crate::{
+    journal::{DiscardedJournal, Journal},
+    temporary_file::create_temporary_file,
+};
 
 pub use temporary_database::TemporaryDatabase;
 
@@ -46,6 +51,14 @@ pub enum FileError {
     )]
     TransactionTooLarge(u64),
     #[error(
+        "the request's transactions hold twice --page-memory, {0} bytes; send fewer in one request"
+    )]
+    RequestTooLarge(u64),
+    #[error("{CANCELLATION_CAUSE}")]
+    Cancelled,
+    #[error("the transaction was rolled back, as its pages could not be uploaded: {0}")]
+    Upload(String),
+    #[error(
         "the transaction would grow the database past the tenant's size quota of {0} bytes; delete data or raise the quota"
     )]
     QuotaExceeded(u64),
@@ -65,18 +78,40 @@ pub enum FileError {
     HeapFull,
 }
 
-/// What SQLite asks of its main database file.
+impl FileError {
+    /// Returns whether a write has met a limit, which SQLite reports as `SQLITE_FULL`.
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(
+            self,
+            Self::TransactionTooLarge(_)
+                | Self::RequestTooLarge(_)
+                | Self::QuotaExceeded(_)
+                | Self::TemporarySpaceFull
+                | Self::Volume(VolumeError::ScratchFull(_))
+        )
+    }
+}
+
+/// What SQLite asks of a file. The defaults are those of a file with one user, which needs no locks.
 pub(crate) trait DatabaseFile: Send {
-    fn begin_read(&mut self) -> Result<(), FileError>;
-    fn begin_write(&mut self) -> Result<(), FileError>;
+    fn begin_read(&mut self) -> Result<(), FileError> {
+        Ok(())
+    }
+    fn begin_write(&mut self) -> Result<(), FileError> {
+        Ok(())
+    }
+    /// The write transaction, a VACUUM, is going to replace every page.
+    fn begin_overwrite(&mut self) {}
     /// Returns false, and leaves `buffer` alone, when `offset` is past the end of the file.
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError>;
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError>;
     fn truncate(&mut self, length: u64) -> Result<(), FileError>;
     fn get_length(&self) -> u64;
-    fn commit(&mut self) -> Result<(), FileError>;
-    /// Drops uncommitted writes, and unless `keeps_read` is set also the snapshot.
-    fn unlock(&mut self, keeps_read: bool);
+    fn commit(&mut self) -> Result<(), FileError> {
+        Ok(())
+    }
+    /// Drops uncommitted writes, and unless the argument is true also the snapshot.
+    fn unlock(&mut self, _keeps_read: bool) {}
     fn record_error(&mut self, _error: FileError) {}
 }
 
@@ -92,12 +127,14 @@ pub(crate) fn invalidate_page_cache(offset: u64, buffer: &mut [u8]) -> bool {
     offset == CHANGE_COUNTER_OFFSET
 }
 
-type SharedFile = Arc<Mutex<dyn DatabaseFile>>;
+pub(crate) type SharedFile = Arc<Mutex<dyn DatabaseFile>>;
 
 #[repr(C)]
 struct OpenFile {
     base: ffi::sqlite3_file,
     file: SharedFile,
+    /// Set from `SQLITE_FCNTL_OVERWRITE` to the end of that transaction.
+    is_overwriting: bool,
 }
 
 thread_local! {
@@ -134,7 +171,7 @@ pub(crate) fn open_connection(file: SharedFile) -> rusqlite::Result<Connection> 
     let mut connection = connection?;
     // `begin_write` does its own waiting. One retry lets a statement that waited take a new snapshot.
     connection.busy_handler(Some(|retry_count| retry_count < MAX_BUSY_RETRY_COUNT))?;
-    connection.execute_batch("PRAGMA journal_mode = MEMORY")?;
+    connection.execute_batch("PRAGMA journal_mode = DELETE")?;
     Ok(connection)
 }
 
@@ -145,11 +182,20 @@ unsafe extern "C" fn open_file(
     flags: c_int,
     output_flags: *mut c_int,
 ) -> c_int {
-    // Only temporary files have no name, so no SQL can reach a path on the server.
-    let create_temporary_file = || Arc::new(Mutex::new(TemporaryFile::default())) as SharedFile;
-    let file = OPENING_FILE
-        .take()
-        .or_else(|| name.is_null().then(create_temporary_file));
+    // No file is opened by its name, so no SQL can reach a path on the server.
+    let create_file = || -> Option<SharedFile> {
+        // SAFETY: the name of a main journal leads to its database's handle, which this VFS has opened.
+        let is_overwriting = flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0
+            && unsafe {
+                (*ffi::sqlite3_database_file_object(name).cast::<OpenFile>()).is_overwriting
+            };
+        match Journal::create(flags) {
+            Some(_) if is_overwriting => Some(Arc::new(Mutex::new(DiscardedJournal::default()))),
+            Some(journal) => Some(Arc::new(Mutex::new(journal))),
+            None => name.is_null().then(create_temporary_file),
+        }
+    };
+    let file = OPENING_FILE.take().or_else(create_file);
     // SAFETY: SQLite passes `szOsFile` writable, 8-byte aligned bytes at `handle`.
     // `output_flags` is null or valid.
     unsafe {
@@ -160,7 +206,11 @@ unsafe extern "C" fn open_file(
         let base = ffi::sqlite3_file {
             pMethods: &IO_METHODS,
         };
-        handle.cast::<OpenFile>().write(OpenFile { base, file });
+        handle.cast::<OpenFile>().write(OpenFile {
+            base,
+            file,
+            is_overwriting: false,
+        });
         if let Some(output_flags) = output_flags.as_mut() {
             *output_flags = flags;
         }
@@ -172,7 +222,7 @@ extern "C" fn delete_file(_: *mut ffi::sqlite3_vfs, _: *const c_char, _: c_int) 
     ffi::SQLITE_OK
 }
 
-/// No journal or WAL file ever exists.
+/// No journal outlives its transaction, and no WAL file exists.
 unsafe extern "C" fn check_access(
     _: *mut ffi::sqlite3_vfs,
     _: *const c_char,
@@ -211,9 +261,7 @@ unsafe fn call_file(
         Ok(Err(error)) => {
             let code = match error {
                 FileError::StaleSnapshot | FileError::LockTimeout(_) => ffi::SQLITE_BUSY,
-                FileError::TransactionTooLarge(_)
-                | FileError::QuotaExceeded(_)
-                | FileError::TemporarySpaceFull => ffi::SQLITE_FULL,
+                _ if error.is_full() => ffi::SQLITE_FULL,
                 _ => error_code,
             };
             file.record_error(error);
@@ -337,7 +385,10 @@ unsafe extern "C" fn unlock_file(handle: *mut ffi::sqlite3_file, level: c_int) -
         Ok(())
     };
     // SAFETY: SQLite passes an open handle.
-    unsafe { call_file(handle, ffi::SQLITE_IOERR_UNLOCK, unlock) }
+    unsafe {
+        (*handle.cast::<OpenFile>()).is_overwriting = false;
+        call_file(handle, ffi::SQLITE_IOERR_UNLOCK, unlock)
+    }
 }
 
 unsafe extern "C" fn check_reserved_lock(_: *mut ffi::sqlite3_file, result: *mut c_int) -> c_int {
@@ -362,6 +413,13 @@ unsafe extern "C" fn control_file(
                 _ => ffi::SQLITE_IOERR_WRITE,
             }
         }
+        // SAFETY: SQLite passes an open handle.
+        ffi::SQLITE_FCNTL_OVERWRITE => unsafe {
+            let handle = &mut *handle.cast::<OpenFile>();
+            handle.is_overwriting = true;
+            handle.file.lock().begin_overwrite();
+            ffi::SQLITE_OK
+        },
         _ => ffi::SQLITE_NOTFOUND,
     }
 }
@@ -370,8 +428,11 @@ extern "C" fn get_sector_size(_: *mut ffi::sqlite3_file) -> c_int {
     512
 }
 
+/// With the last two, SQLite only appends to a journal and never syncs it.
 extern "C" fn get_device_characteristics(_: *mut ffi::sqlite3_file) -> c_int {
     ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+        | ffi::SQLITE_IOCAP_SAFE_APPEND
+        | ffi::SQLITE_IOCAP_SEQUENTIAL
 }
 
 #[cfg(test)]

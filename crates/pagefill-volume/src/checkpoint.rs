@@ -14,7 +14,7 @@ use roaring::RoaringBitmap;
 use tokio::time::sleep;
 
 use crate::{
-    Volume, VolumeError,
+    MergedChanges, Volume, VolumeError,
     checksums::KnownChecksums,
     disk_task::CHECKPOINT_INTERVAL,
     state::{Checkpoint, State},
@@ -124,10 +124,13 @@ impl Volume {
         let Some(checkpoint) = self.state.write().begin_checkpoint(expires_readers) else {
             return Ok(());
         };
-        let pages = checkpoint.list_pages();
-        let result = (self.prepare_file()).and_then(|()| {
-            self.write_pages(checkpoint.page_count, &pages, &KnownChecksums::default())
-        });
+        let pages = checkpoint.merge_changes();
+        let write_pages = |pages: &[(PageNumber, Bytes)]| {
+            self.prepare_file()?;
+            self.write_pages(checkpoint.page_count, pages, &KnownChecksums::default())
+        };
+        let result =
+            write_pages(&pages.in_memory).and_then(|()| pages.copy_spilled_pages(write_pages));
         self.finish_checkpoint(&checkpoint, pages, result.is_ok());
         result.or_else(|error| self.prepare_file().and(Err(error)))
     }
@@ -153,15 +156,10 @@ impl Volume {
             return;
         };
         _ = self.record_disk_result::<()>(Err(io::ErrorKind::TimedOut.into()));
-        self.finish_checkpoint(&checkpoint, checkpoint.list_pages(), false);
+        self.finish_checkpoint(&checkpoint, checkpoint.merge_changes(), false);
     }
 
-    fn finish_checkpoint(
-        &self,
-        checkpoint: &Checkpoint,
-        pages: Vec<(PageNumber, Bytes)>,
-        is_written: bool,
-    ) {
+    fn finish_checkpoint(&self, checkpoint: &Checkpoint, pages: MergedChanges, is_written: bool) {
         (self.state.write()).finish_checkpoint(checkpoint, pages, is_written);
         if !checkpoint.is_empty() {
             self.hot_set.lock().resume_deferred_pages();

@@ -19,6 +19,10 @@ pub enum VolumeError {
         available_bytes: u64,
         reserved_bytes: u64,
     },
+    #[error("no space is left for the temporary files of a large transaction in {0}")]
+    ScratchFull(String),
+    #[error("cannot use a temporary file of a large transaction in {0}")]
+    ScratchFile(String),
     #[error("the tenant was closed on this server")]
     Closed,
 }

@@ -13,11 +13,12 @@ use crate::{
 
 /// Reads a commit from its log record. Returns `None` if the record does not hold the pages.
 fn decode_change(layer: &Layer) -> Option<Arc<Change>> {
-    Some(Arc::new(Change {
-        txid: layer.get_id().last_txid,
-        page_count: layer.descriptor.database_page_count,
-        pages: layer.get_resident_frames()?.decode(|_| true).ok()?,
-    }))
+    let pages = layer.get_resident_frames()?.decode(|_| true).ok()?;
+    let (txid, page_count) = (
+        layer.get_id().last_txid,
+        layer.descriptor.database_page_count,
+    );
+    Some(Change::new(txid, page_count, pages).into())
 }
 
 /// Commits of a log head that were decompressed before the head is applied.

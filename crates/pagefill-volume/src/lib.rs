@@ -1,11 +1,12 @@
 //! A tenant's database on one server: a sparse file that is live while it has holes.
 //!
-//! The file reflects one durable txid, the *base*. Later commits are page versions in memory until
+//! The file reflects one durable txid, the *base*. Later commits are page versions beside it until
 //! they are durable and no reader needs the base, or what it needs has been copied. An absent page is
 //! fetched from the layers of the base, so a backup page can never replace a newer write.
 
 mod arrival;
 mod cached_read;
+mod change;
 mod checkpoint;
 mod checksums;
 mod descent;
@@ -26,6 +27,7 @@ mod peer;
 mod profile;
 mod replaced_pages;
 mod scan;
+mod scratch_file;
 mod selection;
 mod sketches;
 mod snapshot;
@@ -34,6 +36,7 @@ mod state;
 mod volume;
 mod working_set;
 
+pub use change::{Change, MergedChanges, WrittenPages};
 pub use descent::Edge;
 pub use error::VolumeError;
 pub use fetch::FetchOptions;
@@ -44,7 +47,8 @@ pub use memory::TransactionMemory;
 pub use peer::{PageBatch, WorkingSetPeer};
 pub use profile::PageProfile;
 pub use scan::{Scan, ScanDirection};
+pub use scratch_file::ScratchFile;
 pub use selection::TreeUsage;
 pub use sketches::FoundSketch;
-pub use snapshot::{Change, Snapshot};
+pub use snapshot::Snapshot;
 pub use volume::{Volume, VolumeStatus};

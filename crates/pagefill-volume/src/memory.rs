@@ -8,23 +8,23 @@
 //! | Changes | 3/4 | Writes wait and are then refused, and a stalled checkpoint is skipped |
 //! | Log tails | 1/4 | Writes wait for a compaction |
 //! | Log tails | 1/2 | Writes are refused |
-//! | Uncommitted pages and changes | 1/2 | Only one large transaction grows. A larger one replaces it |
+//! | Uncommitted pages and changes | 1/2 | Large transactions spill to the disk |
+//! | One transaction | 1/8 | It spills |
 //!
 //! A limit on changes or tails applies only to volumes that hold at least the mean. A commit's layer
 //! counts toward the tails until it is compacted, and then toward the changes until its checkpoint.
 
 use std::sync::{
-    Arc, Weak,
+    Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use parking_lot::Mutex;
-use tokio::time::sleep;
+use crate::{BackgroundLimits, Change, Volume, WrittenPages};
 
-use crate::{BackgroundLimits, Volume, disk_task::CHECKPOINT_INTERVAL};
-
-/// A tail or a transaction that takes less than one part in this many of the budget never waits.
+/// A tail or a transaction that takes less than one part in this many of the budget never waits or spills.
 const SMALL_SHARE_DIVISOR: u64 = 128;
+/// A transaction that fits in a log record never spills either.
+const MIN_SPILL_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Account {
@@ -78,8 +78,6 @@ pub(crate) struct PageMemory {
     pub changes: Arc<Account>,
     pub tails: Arc<Account>,
     uncommitted: Arc<Account>,
-    /// The byte count of the one transaction that may grow past the budget.
-    overflow_holder: Mutex<Weak<AtomicU64>>,
 }
 
 impl PageMemory {
@@ -90,7 +88,6 @@ impl PageMemory {
             changes: Arc::default(),
             tails: Arc::default(),
             uncommitted: Arc::default(),
-            overflow_holder: Mutex::default(),
         }
     }
 
@@ -107,8 +104,8 @@ impl PageMemory {
 pub struct TransactionMemory {
     volume: Arc<Volume>,
     charge: Charge,
-    /// Set once the transaction has been the `overflow_holder`.
-    overflow_bytes: Option<Arc<AtomicU64>>,
+    /// For the request's commits, which stay in memory until it ends.
+    committed_bytes: u64,
 }
 
 impl TransactionMemory {
@@ -116,50 +113,45 @@ impl TransactionMemory {
         Self {
             charge: Charge::new(&volume.limits.memory.uncommitted),
             volume,
-            overflow_bytes: None,
+            committed_bytes: 0,
         }
     }
 
-    /// Records that the transaction holds `byte_count` bytes. Returns whether it may add to them.
-    pub fn try_reserve(&mut self, byte_count: u64) -> bool {
+    /// Records that the transaction holds `pages`. Returns false if it must spill them.
+    pub fn try_reserve(&mut self, pages: &WrittenPages) -> bool {
+        let byte_count = (self.volume.page_size).to_byte_count(pages.count_pages_in_memory());
         self.charge.set_bytes(byte_count);
         let memory = &self.volume.limits.memory;
-        if byte_count < memory.budget_bytes / SMALL_SHARE_DIVISOR {
-            return true;
-        }
-        if let Some(overflow_bytes) = &self.overflow_bytes
-            && memory.overflow_holder.lock().as_ptr() == Arc::as_ptr(overflow_bytes)
-        {
-            overflow_bytes.store(byte_count, Relaxed);
-            return true;
-        }
-        // The volume's own changes may be those of this request, which end only after it.
-        let change_bytes = (memory.changes.byte_count.load(Relaxed))
-            .saturating_sub(self.volume.get_change_bytes());
-        if memory.uncommitted.byte_count.load(Relaxed) + change_bytes <= memory.budget_bytes / 2 {
-            return true;
-        }
-        // A replaced holder is smaller than a transaction that has grown within the budget.
-        let mut holder = memory.overflow_holder.lock();
-        let may_overflow = change_bytes <= memory.budget_bytes / 2
-            && (holder.upgrade()).is_none_or(|other| other.load(Relaxed) < byte_count);
-        if may_overflow {
-            *holder = Arc::downgrade(self.overflow_bytes.insert(Arc::new(byte_count.into())));
-        }
-        may_overflow
-    }
-
-    /// Waits until `try_reserve` succeeds.
-    pub async fn reserve(&mut self, byte_count: u64) {
-        while !self.try_reserve(byte_count) {
-            sleep(CHECKPOINT_INTERVAL).await;
-        }
+        let count_shared_bytes = || {
+            memory.uncommitted.byte_count.load(Relaxed) + memory.changes.byte_count.load(Relaxed)
+        };
+        byte_count <= MIN_SPILL_BYTES.max(memory.budget_bytes / SMALL_SHARE_DIVISOR)
+            || (!pages.has_spilled()
+                && byte_count <= self.volume.get_spill_threshold()
+                && count_shared_bytes() <= memory.budget_bytes / 2)
     }
 
     /// Ends the transaction.
     pub fn release(&mut self) {
         self.charge.set_bytes(0);
-        self.overflow_bytes = None;
+    }
+
+    /// A change that has spilled counts as a full buffer, which bounds the files of a request.
+    pub fn add_commit(&mut self, change: &Change) {
+        self.committed_bytes += match change.has_spilled() {
+            true => self.volume.limits.memory.budget_bytes / SMALL_SHARE_DIVISOR,
+            false => change.count_memory_bytes(),
+        };
+    }
+
+    /// Returns the limit on the memory of one request's commits, if they have reached it.
+    pub fn find_exceeded_limit(&self) -> Option<u64> {
+        let max_bytes = 2 * self.volume.limits.memory.budget_bytes;
+        (self.committed_bytes >= max_bytes).then_some(max_bytes)
+    }
+
+    pub fn end_request(&mut self) {
+        self.committed_bytes = 0;
     }
 }
 
@@ -184,6 +176,11 @@ impl BackgroundLimits {
 }
 
 impl Volume {
+    /// Returns the size beyond which a transaction spills, however much memory is free.
+    pub fn get_spill_threshold(&self) -> u64 {
+        MIN_SPILL_BYTES.max(self.limits.memory.budget_bytes / 8)
+    }
+
     /// Returns the memory that commits occupy until they are checkpointed.
     pub fn get_change_bytes(&self) -> u64 {
         self.state.read().change_charge.get_bytes()

@@ -20,7 +20,7 @@ use crate::{
     state::State,
 };
 
-/// How long one checkpoint copies truncated pages, whose number the page memory does not bound.
+/// How long one checkpoint copies truncated pages and those of spilled changes, whose number the page memory does not bound.
 /// Writers may be waiting for that checkpoint.
 const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The reads of a fetch continue after its timeout, so it requests at most this much at once.
@@ -56,7 +56,7 @@ fn list_missing_pages(state: &State, max_txid: Txid, max_count: usize) -> Vec<Pa
             true => &mut replaced,
             false => &mut in_memory,
         };
-        pages.extend(change.pages.iter().map(|(page_number, _)| *page_number));
+        *pages |= change.list_page_numbers();
         pages.insert_range(change.page_count + 1..=state.base.stack.get_page_count());
     }
     ((replaced - in_memory - &state.present).into_iter())
@@ -193,7 +193,7 @@ impl Volume {
             let Some(&reader_txid) = reader_txid.filter(|_| change.txid > saved_txid) else {
                 continue;
             };
-            let page_numbers = (change.pages.iter().map(|(page_number, _)| *page_number))
+            let page_numbers = (change.list_page_numbers().into_iter())
                 .take_while(|page_number| *page_number <= old_page_count)
                 .chain(change.page_count + 1..=old_page_count);
             for page_number in page_numbers {
@@ -207,10 +207,11 @@ impl Volume {
                 }
                 if truncation_time > TRUNCATION_TIMEOUT {
                     return Err(io::Error::other(format!(
-                        "the pages by which the database has shrunk were not copied within {TRUNCATION_TIMEOUT:?}"
+                        "the pages that a commit has truncated or spilled were not copied within {TRUNCATION_TIMEOUT:?}"
                     )));
                 }
-                let started_at = (page_number > change.page_count).then(Instant::now);
+                let started_at =
+                    (page_number > change.page_count || change.has_spilled()).then(Instant::now);
                 let version =
                     self.read_local_page(self.state.read(), page_number, old_txid, &mut page);
                 (version.map_err(io::Error::other)?)

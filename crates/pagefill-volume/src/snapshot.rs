@@ -1,35 +1,18 @@
 //! Reading and committing at one txid.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use pagefill_format::{PageNumber, TenantName, Txid};
 use pagefill_runtime::inline;
 use parking_lot::RwLockReadGuard;
 
-use crate::{Volume, VolumeError, state::State};
+use crate::{Change, Volume, VolumeError, WrittenPages, state::State};
 
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
 /// count and the freelist, and then the two version fields.
 const HEADER_COUNTER_RANGES: [std::ops::Range<usize>; 2] = [24..40, 92..100];
 /// The page count and the freelist's head and length, in page 1.
 const ALLOCATION_RANGE: std::ops::Range<usize> = 28..40;
-
-/// The pages that one or more transactions wrote.
-#[derive(Debug)]
-pub struct Change {
-    pub txid: Txid,
-    /// The size of the database afterwards.
-    pub page_count: u32,
-    /// Ascending. Includes every page by which the database grew.
-    pub pages: Vec<(PageNumber, Bytes)>,
-}
-
-impl Change {
-    pub(crate) fn count_bytes(&self) -> u64 {
-        (self.pages.len() * self.pages.first().map_or(0, |(_, page)| page.len())) as u64
-    }
-}
 
 /// A fixed state of the database. It holds back checkpoints until it is dropped.
 pub struct Snapshot {
@@ -90,7 +73,16 @@ impl Volume {
         txid: Txid,
         page: &mut [u8],
     ) -> Result<Option<Txid>, VolumeError> {
-        if let Some((version_txid, version)) = state.find_version(page_number, txid) {
+        let version = state.find_version(page_number, txid);
+        let version_txid = version.map_or(Txid::ZERO, |(txid, _)| *txid);
+        if let Some(change) = state.find_spilled_version(page_number, version_txid, txid) {
+            drop(state);
+            if inline::is_abortable() && inline::deny_blocking() {
+                return Ok(None);
+            }
+            return (change.read_spilled_page(page_number, page)).map(|()| Some(change.txid));
+        }
+        if let Some((version_txid, version)) = version {
             page.copy_from_slice(version);
             return Ok(Some(*version_txid));
         }
@@ -212,31 +204,23 @@ impl Snapshot {
         })
     }
 
-    /// Makes `pages` the next transaction, visible to later snapshots but not yet durable.
-    /// Fails unless this snapshot is the newest.
-    pub fn commit(
+    /// Returns the transaction that follows this snapshot with `pages`, for `append_change`.
+    pub fn create_change(
         &self,
-        mut pages: BTreeMap<PageNumber, Bytes>,
+        pages: WrittenPages,
         page_count: u32,
     ) -> Result<Arc<Change>, VolumeError> {
-        pages.split_off(&(page_count + 1));
-        // SQLite does not write the lock-byte page, or a page that it allocates and frees at once.
-        let zero_page = Bytes::from(vec![0; self.volume.page_size.get()]);
-        for page_number in self.page_count + 1..=page_count {
-            pages
-                .entry(page_number)
-                .or_insert_with(|| zero_page.clone());
-        }
-        let change = Arc::new(Change {
-            txid: self.txid + 1,
+        let change = pages.into_change(
+            self.txid + 1,
+            self.volume.page_size,
+            self.page_count,
             page_count,
-            pages: pages.into_iter().collect(),
-        });
-        self.append_change(change.clone()).map(|()| change)
+        );
+        change.map(Arc::new)
     }
 
-    /// Makes `change` the next one, unless this snapshot is no longer the newest.
-    pub(crate) fn append_change(&self, change: Arc<Change>) -> Result<(), VolumeError> {
+    /// Makes `change` visible to later snapshots, but not yet durable. Fails unless this snapshot is the newest.
+    pub fn append_change(&self, change: Arc<Change>) -> Result<(), VolumeError> {
         let mut old_header = vec![0; self.volume.page_size.get()];
         let is_header_known = self.read_page(1, &mut old_header)?.is_some();
         let header = change

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pagefill_format::PageNumber;
+use roaring::RoaringBitmap;
 
 use crate::memory::Charge;
 
@@ -44,9 +45,11 @@ impl StagedPages {
         self.update_charge();
     }
 
-    pub fn remove_pages(&mut self, page_numbers: impl IntoIterator<Item = PageNumber>) {
-        for page_number in page_numbers {
-            self.pages.remove(&page_number);
+    pub fn remove_pages(&mut self, page_numbers: &RoaringBitmap) {
+        if page_numbers.len() > self.pages.len() as u64 {
+            (self.pages).retain(|page_number, _| !page_numbers.contains(*page_number));
+        } else {
+            (page_numbers.iter()).for_each(|page_number| _ = self.pages.remove(&page_number));
         }
         self.update_charge();
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::{
-    Change,
+    Change, MergedChanges,
     memory::{Charge, PageMemory},
     staging::StagedPages,
 };
@@ -57,14 +57,8 @@ impl Checkpoint {
         self.changes.is_empty()
     }
 
-    /// Returns the newest version of each changed page, ascending.
-    pub fn list_pages(&self) -> Vec<(PageNumber, Bytes)> {
-        let mut pages = BTreeMap::new();
-        for change in &self.changes {
-            pages.extend(change.pages.iter().cloned());
-        }
-        pages.split_off(&(self.page_count + 1));
-        pages.into_iter().collect()
+    pub fn merge_changes(&self) -> MergedChanges {
+        MergedChanges::new(&self.changes)
     }
 }
 
@@ -86,7 +80,9 @@ pub(crate) struct State {
     pub change_charge: Charge,
     /// For the layers of the log's tail, which stay in memory until they are compacted.
     pub tail_charge: Charge,
-    /// For each page, the changes that wrote it, oldest first.
+    /// Those of `changes` that have spilled.
+    spilled_changes: Vec<Arc<Change>>,
+    /// For each page, the changes that hold it in memory, oldest first.
     versions: HashMap<PageNumber, VecDeque<(Txid, Bytes)>>,
     /// The last txid that changed more of page 1 than its counters.
     pub header_txid: Txid,
@@ -113,6 +109,7 @@ impl State {
             changes: VecDeque::new(),
             change_charge: Charge::new(&memory.changes),
             tail_charge: Charge::new(&memory.tails),
+            spilled_changes: Vec::new(),
             versions: HashMap::new(),
             header_txid: Txid::ZERO,
             allocation_txid: Txid::ZERO,
@@ -150,12 +147,27 @@ impl State {
         u64::from(self.base.stack.get_page_count()) - self.present.len()
     }
 
-    /// Returns the newest version of a page after the base and at or before `txid`.
+    /// Returns the newest version in memory of a page after the base and at or before `txid`.
     pub fn find_version(&self, page_number: PageNumber, txid: Txid) -> Option<&(Txid, Bytes)> {
         self.versions
             .get(&page_number)?
             .iter()
             .rfind(|(version_txid, _)| *version_txid <= txid)
+    }
+
+    /// Returns the newest change after `previous_txid` and at or before `txid` that has spilled the page.
+    pub fn find_spilled_version(
+        &self,
+        page_number: PageNumber,
+        previous_txid: Txid,
+        txid: Txid,
+    ) -> Option<Arc<Change>> {
+        let has_version = |change: &&Arc<Change>| {
+            previous_txid < change.txid
+                && change.txid <= txid
+                && change.has_spilled_page(page_number)
+        };
+        self.spilled_changes.iter().rfind(has_version).cloned()
     }
 
     fn is_absent(&self, page_number: PageNumber) -> bool {
@@ -189,8 +201,9 @@ impl State {
                 .or_default()
                 .push_back((change.txid, page.clone()));
         }
-        let byte_count = self.change_charge.get_bytes() + change.count_bytes();
+        let byte_count = self.change_charge.get_bytes() + change.count_memory_bytes();
         self.change_charge.set_bytes(byte_count);
+        (self.spilled_changes).extend(change.has_spilled().then(|| change.clone()));
         self.changes.push_back(change);
     }
 
@@ -215,6 +228,7 @@ impl State {
             .drain(..)
             .partition(|change| is_retained(change.txid));
         self.changes = retained;
+        (self.spilled_changes).retain(|change| is_retained(change.txid));
         for (page_number, _) in dropped.iter().flat_map(|change| &change.pages) {
             if self.versions.get_mut(page_number).is_some_and(|versions| {
                 let is_dropped = |(txid, _): &mut (Txid, Bytes)| !is_retained(*txid);
@@ -225,9 +239,12 @@ impl State {
                 self.versions.remove(page_number);
             }
         }
-        let byte_count = (self.changes.iter().map(|change| change.count_bytes()))
-            .chain((self.checkpoints.iter()).map(|target| target.replaced_layer_bytes))
-            .sum();
+        let byte_count = (self
+            .changes
+            .iter()
+            .map(|change| change.count_memory_bytes()))
+        .chain((self.checkpoints.iter()).map(|target| target.replaced_layer_bytes))
+        .sum();
         self.change_charge.set_bytes(byte_count);
         self.versions.shrink_to(2 * self.versions.len());
     }
@@ -267,11 +284,12 @@ impl State {
     }
 
     /// Moves the base to the target of `checkpoint`, unless it has moved since that began.
-    /// `pages`, those of the checkpoint, are in the file if `is_written`, and are otherwise staged.
+    /// `pages`, those of the checkpoint, are in the file if `is_written`. Otherwise those in memory
+    /// are staged, and the spilled ones become absent.
     pub fn finish_checkpoint(
         &mut self,
         checkpoint: &Checkpoint,
-        pages: Vec<(PageNumber, Bytes)>,
+        pages: MergedChanges,
         is_written: bool,
     ) {
         if checkpoint.base_revision != self.base_revision {
@@ -282,12 +300,13 @@ impl State {
         self.base_revision += 1;
         let txid = self.base.mark.txid;
         self.retain_changes(|change_txid| change_txid > txid);
-        let page_numbers = pages.iter().map(|(page_number, _)| *page_number).collect();
+        let page_numbers = pages.list_page_numbers();
         if is_written {
             self.record_written_pages(&page_numbers);
         } else {
+            self.staged.remove_pages(&page_numbers);
             self.present -= page_numbers;
-            self.staged.insert_pages(pages);
+            self.staged.insert_pages(pages.in_memory);
         }
         self.present.remove_range(checkpoint.page_count + 1..);
         self.staged.truncate(checkpoint.page_count);
@@ -306,9 +325,7 @@ impl State {
             // A running checkpoint may already have applied these changes to the file.
             for change in &self.changes {
                 self.present.remove_range(change.page_count + 1..);
-                for (page_number, _) in &change.pages {
-                    self.present.remove(*page_number);
-                }
+                self.present -= change.list_page_numbers();
             }
             retain_shared_pages(&mut self.present, &self.base.stack, &target.stack);
         } else {

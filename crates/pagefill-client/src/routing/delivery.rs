@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::exchange::Connected;
 use super::key::{Attempt, Key};
 use super::server::Server;
+use super::watchdog::Watchdog;
 use super::{Router, Safety};
 use crate::Error;
 use crate::codec::{Failure, Remedy, Reply};
@@ -68,6 +69,8 @@ pub(super) struct Delivery<'a> {
     round_count: u32,
     failure_count: u32,
     remedy_count: u32,
+    /// Present if `deadline` is that of a schema change.
+    watchdog: Option<Watchdog>,
     /// Settles the request if it ends, or is dropped, with an unknown outcome.
     runtime: Option<Handle>,
 }
@@ -105,6 +108,7 @@ impl<'a> Delivery<'a> {
             round_count: 0,
             failure_count: 0,
             remedy_count: 0,
+            watchdog: Watchdog::new(&router.config, deadline),
         }
     }
 
@@ -185,12 +189,27 @@ impl<'a> Delivery<'a> {
                     }
                     Err(error) => self.end_round(error),
                 },
+                () = Watchdog::wait_for_check(self.watchdog) => self.check_progress(),
             };
             match step {
                 Step::Finish(result) => return result,
                 Step::Send(trigger) => next_socket = self.prepare_copy(trigger),
                 Step::Continue => {}
             }
+        }
+    }
+
+    fn check_progress(&mut self) -> Step {
+        // A load balancer with a shorter timeout would otherwise restart the statement all day.
+        let running_servers = match self.failure_count < MAX_FAILURE_COUNT {
+            true => &self.open_servers[..],
+            false => &[],
+        };
+        match (self.watchdog.as_mut())
+            .is_none_or(|watchdog| watchdog.check_progress(running_servers))
+        {
+            true => Step::Continue,
+            false => Step::Finish(Err(Failure::not_run(self.report_timeout()))),
         }
     }
 
@@ -217,6 +236,7 @@ impl<'a> Delivery<'a> {
         if self.next_attempt == Attempt::First {
             self.next_attempt = Attempt::Repeat;
         }
+        self.watchdog.iter_mut().for_each(Watchdog::record_copy);
         self.open_servers.push(server.clone());
         self.tried_servers.push(server.clone());
         let may_hedge = self.key.is_some() || !self.safety.may_commit;

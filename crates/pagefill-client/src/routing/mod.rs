@@ -7,6 +7,7 @@ mod key;
 mod server;
 mod settlement;
 mod tenant;
+mod watchdog;
 
 use std::collections::HashMap;
 use std::hash::Hash;

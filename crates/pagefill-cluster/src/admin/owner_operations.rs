@@ -23,6 +23,8 @@ use crate::{
 };
 
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this, the tenant's status still shows the cancelled statement.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments, reason = "one for each dependency")]
@@ -67,6 +69,10 @@ impl OwnerOperations {
                 Operation::Gc => _ = owner.collect_garbage().await?,
                 Operation::PauseFill => owner.pause_fill().await,
                 Operation::ResumeFill => _ = owner.get_fill().is_paused.send_replace(false),
+                Operation::CancelSchemaChange => {
+                    let schema_changes = &owner.get_sessions().schema_changes;
+                    _ = timeout(CANCELLATION_TIMEOUT, schema_changes.cancel_requests()).await
+                }
                 Operation::SetDurability(level) => {
                     return Ok(self
                         .group_changes

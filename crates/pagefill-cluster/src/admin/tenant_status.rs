@@ -299,6 +299,7 @@ impl StatusReports {
             fill_error: (volume.disk_error.or(fill.error))
                 .or_else(|| self.compactions.describe_deferred_merge(owner)),
             presence_map: volume.presence_map,
+            schema_change: owner.get_sessions().schema_changes.get_status(),
             ..TenantStatus::new_closed(replica.tenant.clone(), &replica.log.lock_head())
         }
     }

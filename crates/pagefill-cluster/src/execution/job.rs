@@ -1,13 +1,17 @@
 //! Runs pipelines on blocking threads: readers concurrently, and a tenant's writers in batches.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
-use pagefill_sql::{Access, Intent, Pacer};
+use pagefill_sql::{Access, Intent, has_schema_change};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::run_blocking;
 use parking_lot::Mutex;
@@ -134,7 +138,7 @@ impl Job {
             (self.replica.get_account().clone(), read_thread_cpu_time());
         let result = self.run(write_guard);
         let cpu_time = read_thread_cpu_time() - initial_cpu_time;
-        slicer.release_core();
+        slicer.end_run();
         if !result.as_ref().is_ok_and(|outcome| outcome.is_aborted) {
             account.record_run(cpu_time, slicer.get_charged_time());
         }
@@ -154,13 +158,19 @@ impl Job {
                     name.clone(),
                     self.grant,
                     self.lease.clone(),
+                    self.slicer
+                        .clone()
+                        .map(|slicer| (slicer, self.workload.clone())),
                 ));
                 (owner.write_access.with_admission(checks.clone()), checks)
             })
             .unzip();
         let may_yield = write_guard.is_some()
             && self.connection.is_none()
-            && matches!(self.workload.requests.last(), Some(StreamRequest::Close));
+            && matches!(self.workload.requests.last(), Some(StreamRequest::Close))
+            && !self.may_abort
+            // It may take hours, and every other writer would overtake it.
+            && !has_schema_change(&self.workload.requests, &self.workload.stored_sql);
         let observation = database.predictor.observe_request(&self.workload);
         let statement_timeout = self.replica.log.lock_head().manifest.statement_timeout;
         let mut run_count = 0;
@@ -338,6 +348,7 @@ impl Executor {
             account.clone(),
             job.grant.deadline,
             job.lease.clone(),
+            (job.owner.as_ref()).map_or_else(Weak::new, |(owner, _)| Arc::downgrade(owner)),
         );
         let _guard = RunGuard(slicer.clone());
         job.slicer = Some(slicer.clone());

@@ -13,6 +13,7 @@ pub(crate) mod metering;
 mod pipeline;
 mod request_handlers;
 mod scheduler;
+mod schema_change;
 mod sessions;
 pub(crate) mod streams;
 mod waiter_limit;

@@ -23,7 +23,7 @@ use crate::{
         Pipeline, Reply,
         baton::Baton,
         deadline::{get_start_deadline, limit_wait, report_missed_deadline, run_until_deadline},
-        workload::may_read_after_commit,
+        workload::must_run_once,
     },
     peers::request_lease::RequestLease,
     replication::{
@@ -202,8 +202,8 @@ impl Executor {
             return self.run_job(job).await;
         }
         let (replica, workload) = (job.replica.clone(), job.workload.clone());
-        // A commit cannot be aborted, so the pages of later statements are fetched in advance.
-        if job.connection.is_some() || may_read_after_commit(&workload).await {
+        // Such a run is not aborted at a miss, so its pages are fetched in advance.
+        if job.connection.is_some() || must_run_once(&workload).await {
             let misses = match job.needs_write_lock() {
                 true => {
                     limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?

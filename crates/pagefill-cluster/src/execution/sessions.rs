@@ -10,7 +10,10 @@ use tokio::{
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::{idempotency::RequestTable, job::WriterQueue, keys::Keys, streams::Streams},
+    execution::{
+        idempotency::RequestTable, job::WriterQueue, keys::Keys, schema_change::SchemaChanges,
+        streams::Streams,
+    },
     peers::{
         Peers,
         request_lease::{
@@ -31,6 +34,7 @@ pub(crate) struct Sessions {
     pub requests: RequestTable,
     pub keys: Keys,
     pub streams: Streams,
+    pub schema_changes: SchemaChanges,
     /// A request that may open a stream waits for this lock to be free.
     pub stream_gate: RwLock<()>,
     pub stream_opened: Notify,

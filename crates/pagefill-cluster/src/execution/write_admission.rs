@@ -1,30 +1,43 @@
 //! The checks that every write transaction passes, however its SQL reached the connection.
 
-use std::sync::{
-    Arc, OnceLock, Weak,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use pagefill_format::Txid;
-use pagefill_sqlite::{FileError, WriteAdmission, WriteStage};
+use pagefill_sql::{Pacer, may_read_after_commit};
+use pagefill_sqlite::{FileError, Workload, WriteAdmission, WriteStage};
+use pagefill_storage::{StorageError, block_on};
 use pagefill_volume::Change;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     error::{ErrorCause, ErrorKind, RequestError},
-    execution::keys::RequestName,
+    execution::{keys::RequestName, scheduler::time_slicer::TimeSlicer},
     message::grant::Grant,
     peers::request_lease::{RequestLease, registered_writes::WriteRegistration},
     replication::{owner::Owner, replica::Replica},
 };
 
+/// An upload that has failed begins again for this long, after which its transaction fails.
+const UPLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
 /// Admits the write transactions of one run of a pipeline. It is called with the write lock held,
-/// and so never waits.
+/// and so waits for nothing but the upload of a large transaction.
 pub(crate) struct WriteChecks {
     replica: Arc<Replica>,
     owner: Arc<Owner>,
     name: RequestName,
     grant: Grant,
     lease: Option<Arc<RequestLease>>,
+    /// Absent in an inline run, which never spills.
+    blocking_run: Option<(Arc<TimeSlicer>, Arc<Workload>)>,
     has_submitted_changes: AtomicBool,
     /// Set at the request's first commit. Reads wait for its registration, which a timed key lacks.
     first_commit: OnceLock<Option<Arc<WriteRegistration>>>,
@@ -40,6 +53,7 @@ impl WriteChecks {
         name: RequestName,
         grant: Grant,
         lease: Option<Arc<RequestLease>>,
+        blocking_run: Option<(Arc<TimeSlicer>, Arc<Workload>)>,
     ) -> Self {
         Self {
             replica,
@@ -47,6 +61,7 @@ impl WriteChecks {
             name,
             grant,
             lease,
+            blocking_run,
             has_submitted_changes: false.into(),
             first_commit: OnceLock::new(),
             page_memory: OnceLock::new(),
@@ -89,6 +104,34 @@ impl WriteChecks {
         Ok(())
     }
 
+    async fn upload_with_retries(
+        &self,
+        changes: &[Arc<Change>],
+        slicer: &TimeSlicer,
+    ) -> Result<(), StorageError> {
+        let report_pages = |done_count, total_count| {
+            *slicer.progress.upload.lock() = Some((done_count, total_count));
+        };
+        let mut first_failure = None;
+        let layer = loop {
+            match (self
+                .owner
+                .upload_changes(&self.replica, changes, &report_pages))
+            .await
+            {
+                Err(StorageError::Store(_))
+                    if first_failure.get_or_insert_with(Instant::now).elapsed()
+                        < UPLOAD_RETRY_TIMEOUT =>
+                {
+                    sleep(UPLOAD_RETRY_DELAY).await
+                }
+                result => break result?,
+            }
+        };
+        _ = changes[changes.len() - 1].uploaded_layer.set(layer.into());
+        Ok(())
+    }
+
     fn check_write(&self, stage: WriteStage) -> Result<(), RequestError> {
         self.grant.check_revocation(&self.replica)?;
         self.check_lease(stage)?;
@@ -114,6 +157,35 @@ impl WriteAdmission for WriteChecks {
 
     fn get_durable_txid(&self) -> Option<Txid> {
         Some(*self.owner.durable_txid.borrow())
+    }
+
+    fn upload_changes(&self, changes: &[Arc<Change>], is_committed: bool) -> Result<(), FileError> {
+        let Some((slicer, workload)) = &self.blocking_run else {
+            return Ok(());
+        };
+        // One layer must hold all commits of a request, so it is uploaded after the last.
+        if !is_committed && may_read_after_commit(&workload.requests) {
+            return Ok(());
+        }
+        let wait_for_stop = async {
+            while slicer.check_caller() && !slicer.is_cancelled() {
+                sleep(STOP_CHECK_INTERVAL).await;
+            }
+            match slicer.is_cancelled() {
+                true => FileError::Cancelled,
+                false => FileError::Aborted,
+            }
+        };
+        block_on(async {
+            tokio::select! {
+                biased;
+                () = self.owner.stepped_down.cancelled() => Err(FileError::NotOwner),
+                error = wait_for_stop, if !is_committed => Err(error),
+                result = self.upload_with_retries(changes, slicer) => {
+                    result.map_err(|error| FileError::Upload(error.to_string()))
+                }
+            }
+        })
     }
 
     fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {

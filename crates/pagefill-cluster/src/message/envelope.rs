@@ -58,6 +58,7 @@ mod tag {
     pub const CLIENT_TIMEOUT: u32 = 31;
     pub const RETRY_AFTER: u32 = 32;
     pub const STATEMENT_TIMEOUTS: u32 = 70;
+    pub const SCHEMA_CHANGES: u32 = 71;
 }
 
 /// What accompanies a message.
@@ -102,6 +103,10 @@ impl FieldList {
         )
         .with_field(tag::STANDBY_CACHE_PERCENTS, percents)
         .with_field(tag::STATEMENT_TIMEOUTS, timeouts)
+        .with_field(
+            tag::SCHEMA_CHANGES,
+            list_values(statuses, |status| status.schema_change.clone()),
+        )
     }
 
     fn decode_status_field<T: DeserializeOwned>(
@@ -118,6 +123,9 @@ impl FieldList {
     }
 
     fn decode_status_fields(&self, statuses: &mut [TenantStatus]) -> postcard::Result<()> {
+        self.decode_status_field(tag::SCHEMA_CHANGES, statuses, |status| {
+            &mut status.schema_change
+        })?;
         self.decode_status_field(tag::CPU_QUOTAS, statuses, |status| &mut status.cpu_quota)?;
         self.decode_status_field(tag::STANDBY_CACHE_PERCENTS, statuses, |status| {
             &mut status.standby_cache_percent

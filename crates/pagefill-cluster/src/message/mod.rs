@@ -50,6 +50,8 @@ pub enum Operation {
     SetDurability(Durability),
     /// Only brings every acknowledged commit to the bucket. Version 3 lacks it.
     Ship,
+    /// Version 3 lacks it too.
+    CancelSchemaChange,
 }
 
 /// A client's pipeline.

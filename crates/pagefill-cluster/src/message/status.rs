@@ -96,6 +96,13 @@ pub struct TenantStatus {
     )]
     #[schema(value_type = Option<String>)]
     pub statement_timeout: Option<StatementTimeout>,
+    /// Null unless one is running.
+    #[serde(
+        default,
+        serialize_with = "serialize_in_json",
+        deserialize_with = "deserialize_from_json"
+    )]
+    pub schema_change: Option<SchemaChangeStatus>,
     pub layer_count: usize,
     /// The size in the bucket of the current layers.
     pub stored_bytes: u64,
@@ -103,6 +110,19 @@ pub struct TenantStatus {
     /// The percentage present of each of 128 equal page ranges.
     #[schema(value_type = Vec<u32>)]
     pub presence_map: Vec<u8>,
+}
+
+/// The running statement of a transaction that changes the schema, or a running VACUUM.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SchemaChangeStatus {
+    /// Its first 1,000 bytes.
+    pub sql: String,
+    pub elapsed_ms: u64,
+    pub read_page_count: u64,
+    pub written_page_count: u64,
+    /// Both are present once a large commit is being uploaded.
+    pub uploaded_page_count: Option<u64>,
+    pub upload_page_count: Option<u64>,
 }
 
 fn serialize_in_json<S: Serializer>(
@@ -150,6 +170,7 @@ impl TenantStatus {
             standby_cache_percent: StandbyCachePercent::DEFAULT,
             cpu_quota: None,
             statement_timeout: None,
+            schema_change: None,
             layer_count: 0,
             stored_bytes: 0,
             size_quota_bytes: None,

@@ -247,10 +247,15 @@ async fn create_workload(
     Ok(run_parser(sql_bytes.max(json_bytes), create).await)
 }
 
-pub(crate) async fn may_read_after_commit(workload: &Arc<Workload>) -> bool {
+/// Returns whether a run should not end at its first miss. A commit cannot be aborted, and a schema
+/// change may have run for an hour by then.
+pub(crate) async fn must_run_once(workload: &Arc<Workload>) -> bool {
     let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
     let workload = workload.clone();
-    let predict = move || pagefill_sql::may_read_after_commit(&workload.requests);
+    let predict = move || {
+        pagefill_sql::may_read_after_commit(&workload.requests)
+            || pagefill_sql::has_schema_change(&workload.requests, &workload.stored_sql)
+    };
     run_parser(sql_bytes, predict).await
 }
 

@@ -3,14 +3,11 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pagefill_format::{
-    Commit, IdempotencyRecord, LayerEncoder, LayerId, LayerImage, LayerKind, LogState, PageNumber,
-    PageSource, Txid,
-};
+use futures::future::OptionFuture;
+use pagefill_format::{Commit, IdempotencyRecord, LayerImage, LogState, Txid};
 use pagefill_protocol::{Entry, Event, MAX_IN_FLIGHT_COUNT};
-use pagefill_storage::{run_blocking, upload_layer};
-use pagefill_store::Priority;
-use pagefill_volume::{Change, Volume};
+use pagefill_storage::{StorageError, run_blocking};
+use pagefill_volume::Change;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
@@ -53,6 +50,22 @@ struct Batch {
 }
 
 impl Batch {
+    /// Returns the layer that the batch's only request has uploaded.
+    fn get_uploaded_layer(&self) -> Option<&LayerImage> {
+        self.changes
+            .last()?
+            .uploaded_layer
+            .get()
+            .map(|layer| &**layer)
+    }
+
+    /// Returns the size of the changes that have spilled.
+    fn count_spilled_bytes(&self) -> u64 {
+        let spilled = self.changes.iter().filter(|change| change.has_spilled());
+        spilled.map(|change| change.count_bytes()).sum()
+    }
+
+    /// Omits spilled pages.
     fn merge_changes(&self) -> Option<PageSet> {
         let mut page_set = PageSet::new(self.changes.first()?.txid);
         for change in &self.changes {
@@ -68,7 +81,7 @@ impl Batch {
             .idempotency_records
             .iter()
             .flat_map(|idempotency_record| &idempotency_record.response);
-        pages.chain(responses).map(Bytes::len).sum::<usize>() as u64
+        pages.chain(responses).map(Bytes::len).sum::<usize>() as u64 + self.count_spilled_bytes()
     }
 }
 
@@ -83,7 +96,8 @@ struct UnstoredEntry {
 }
 
 pub(crate) struct CommitQueue {
-    batch: Option<Batch>,
+    /// Oldest first. There are several only around a request that has uploaded its layer.
+    batches: VecDeque<Batch>,
     /// The last txid that was submitted.
     pub last_txid: Txid,
     /// The size of all pages and responses that were submitted.
@@ -108,7 +122,7 @@ pub(crate) struct CommitQueue {
 impl CommitQueue {
     pub fn new(last_txid: Txid) -> Self {
         Self {
-            batch: None,
+            batches: VecDeque::new(),
             last_txid,
             submitted_bytes: 0,
             is_in_outage: false,
@@ -121,6 +135,15 @@ impl CommitQueue {
             stored_txid: Txid::ZERO,
             is_replicated: false,
         }
+    }
+
+    /// Returns the batch for a request. One that has uploaded its layer shares it with no other.
+    fn select_batch(&mut self, has_uploaded_layer: bool) -> &mut Batch {
+        let is_closed = |batch: &Batch| batch.get_uploaded_layer().is_some();
+        if has_uploaded_layer || self.batches.back().is_none_or(is_closed) {
+            self.batches.push_back(Batch::default());
+        }
+        self.batches.back_mut().expect("there is a batch")
     }
 
     pub fn observe_log_state(&mut self, state: &LogState) {
@@ -185,31 +208,24 @@ fn has_store_failed(process: &Process, replica: &Replica) -> bool {
     !process.bucket_lease.is_live() || replica.has_store_error()
 }
 
-/// The pages of a large entry, over the volume as a layout hint.
-struct EntrySource(PageSet, Arc<Volume>);
-
-impl PageSource for EntrySource {
-    fn read_page(&self, page_number: PageNumber) -> Result<Vec<u8>, String> {
-        (self.0.pages)
-            .get(&page_number)
-            .map_or_else(|| self.1.read_page(page_number), |page| Ok(page.to_vec()))
-    }
-}
-
 impl Owner {
     /// Queues the changes of one request. They enter the log together with `idempotency_record`, or not at all.
     /// The caller holds the write lock.
     pub fn submit_changes(&self, changes: Vec<Arc<Change>>, idempotency_record: IdempotencyRecord) {
-        let pages = changes.iter().flat_map(|change| change.pages.iter());
-        let buffers = pages
-            .map(|(_, page)| page)
-            .chain(&idempotency_record.response);
-        let byte_count = buffers.map(Bytes::len).sum::<usize>() as u64;
+        let response_bytes = idempotency_record.response.as_ref().map_or(0, Bytes::len);
+        let byte_count = changes
+            .iter()
+            .map(|change| change.count_bytes())
+            .sum::<u64>()
+            + response_bytes as u64;
+        let has_uploaded_layer = changes
+            .last()
+            .is_some_and(|change| change.uploaded_layer.get().is_some());
         let mut queue = self.commits.lock();
         queue.last_txid = changes.last().map_or(queue.last_txid, |change| change.txid);
         let start_bytes = queue.submitted_bytes;
         queue.submitted_bytes += byte_count;
-        let batch = queue.batch.get_or_insert_default();
+        let batch = queue.select_batch(has_uploaded_layer);
         batch.last_request_bytes = start_bytes..start_bytes + byte_count;
         batch.changes.extend(changes);
         batch.idempotency_records.push(idempotency_record);
@@ -218,7 +234,7 @@ impl Owner {
 
     /// Submits an entry even if no transaction commits.
     pub fn submit_empty_entry(&self) {
-        self.commits.lock().batch.get_or_insert_default();
+        self.commits.lock().select_batch(false);
         self.commit_due.notify_one();
     }
 
@@ -251,29 +267,34 @@ impl Owner {
         Err(ErrorKind::Unavailable.with_message(format!("the write was refused: {cause}")))
     }
 
-    /// Also returns whether the layer is resident.
+    /// Also returns whether the layer is resident. Fails if a spilled page cannot be read.
     async fn encode_layer(
         &self,
         process: &Process,
         replica: &Replica,
         batch: &Batch,
-        page_set: Option<PageSet>,
-    ) -> Option<(LayerImage, bool)> {
-        let page_set = page_set?;
+        page_set: PageSet,
+    ) -> Result<(LayerImage, bool), StorageError> {
+        if let Some(layer) = batch.get_uploaded_layer() {
+            let mut queue = self.commits.lock();
+            (queue.is_uploading, queue.uploaded_at) = (false, Some(Instant::now()));
+            return Ok((layer.clone(), false));
+        }
+        let may_be_resident = batch.count_spilled_bytes() == 0;
         let (page_size, epoch) = (
             replica.volume.page_size,
             self.get_epoch().max(self.first_epoch),
         );
         let is_replicated = self.commits.lock().is_replicated;
-        if page_set.pages.len() <= MAX_INLINE_ENCODING_PAGE_COUNT {
-            return Some((
+        if may_be_resident && page_set.pages.len() <= MAX_INLINE_ENCODING_PAGE_COUNT {
+            return Ok((
                 page_set.encode_resident_layer(epoch, page_size, is_replicated),
                 true,
             ));
         }
         let byte_count = page_size.to_byte_count(page_set.pages.len() as u64);
-        if byte_count <= MAX_RESIDENT_BYTES {
-            return Some((
+        if may_be_resident && byte_count <= MAX_RESIDENT_BYTES {
+            return Ok((
                 run_blocking(move || {
                     page_set.encode_resident_layer(epoch, page_size, is_replicated)
                 })
@@ -281,38 +302,14 @@ impl Owner {
                 true,
             ));
         }
-        let PageSet {
-            first_txid,
-            last_txid,
-            page_count,
-            ..
-        } = page_set;
-        let source = Arc::new(EntrySource(page_set, replica.volume.clone()));
-        let upload = || {
-            // The layout hint changes between attempts, and with it the bytes.
-            let (id, source) = (
-                LayerId::generate(LayerKind::Commit, epoch, last_txid),
-                source.clone(),
-            );
-            let divisions = replica.log.lock_head().stack.list_divisions();
-            let create_encoder = move || {
-                LayerEncoder::new(
-                    id,
-                    first_txid,
-                    page_count,
-                    page_size,
-                    source.0.pages.keys().collect(),
-                    source,
-                )
-                .with_older_divisions(divisions)
-            };
-            upload_layer(
-                &replica.log.bucket,
-                id,
-                create_encoder,
-                Priority::Commit,
-                &|_, _| {},
-            )
+        let upload = || async {
+            match self
+                .upload_changes(replica, &batch.changes, &|_, _| {})
+                .await
+            {
+                Err(error @ StorageError::Format(_)) => Ok(Err(error)),
+                result => result.map(Ok),
+            }
         };
         let track_upload = async {
             loop {
@@ -334,7 +331,7 @@ impl Owner {
         self.commits.lock().has_pending_upload = true;
         let layer = tokio::select! {
             biased;
-            () = wait_for_outage, if byte_count <= MAX_OUTAGE_RESIDENT_BYTES => None,
+            () = wait_for_outage, if may_be_resident && byte_count <= MAX_OUTAGE_RESIDENT_BYTES => None,
             never = track_upload => never,
             layer = replica.retry_forever(upload) => {
                 self.commits.lock().uploaded_at = Some(Instant::now());
@@ -344,14 +341,10 @@ impl Owner {
         self.commits.lock().is_uploading = false;
         self.commits.lock().has_pending_upload = false;
         if let Some(layer) = layer {
-            return Some((layer, false));
+            return Ok((layer?, false));
         }
-        let encode = move || {
-            source
-                .0
-                .encode_resident_layer(epoch, page_size, is_replicated)
-        };
-        Some((run_blocking(encode).await, true))
+        let encode = move || page_set.encode_resident_layer(epoch, page_size, is_replicated);
+        Ok((run_blocking(encode).await, true))
     }
 
     /// Waits until the last entry, which was formed at `formed_at`, may be followed by another.
@@ -382,7 +375,7 @@ impl Owner {
     ) {
         let (mut total_bytes, mut total_record_bytes, mut flushed_bytes) = (0, 0, 0);
         loop {
-            let Some(batch) = self.commits.lock().batch.take() else {
+            let Some(batch) = self.commits.lock().batches.pop_front() else {
                 self.commit_due.notified().await;
                 continue;
             };
@@ -401,22 +394,32 @@ impl Owner {
             if !changes.is_empty() {
                 // Under one lock, so that no writer counts a large entry before its upload begins.
                 let page_count = page_set.as_ref().map_or(0, |set| set.pages.len() as u64);
-                let is_large =
-                    replica.volume.page_size.to_byte_count(page_count) > MAX_RESIDENT_BYTES;
+                let is_large = replica.volume.page_size.to_byte_count(page_count)
+                    > MAX_RESIDENT_BYTES
+                    || batch.count_spilled_bytes() > 0;
+                let upload_bytes = batch.get_uploaded_layer().map_or(byte_count, |_| 0);
                 let is_uploading = is_large && !has_store_failed(&replication.process, &replica);
                 let mut queue = self.commits.lock();
                 queue.is_uploading = is_uploading;
                 queue.unstored.push_back(UnstoredEntry {
                     txid,
-                    sent_at: formed_at + get_upload_allowance(byte_count),
+                    sent_at: formed_at + get_upload_allowance(upload_bytes),
                     total_bytes,
                     total_record_bytes,
                 });
             }
-            let (layer, is_resident) = self
-                .encode_layer(&replication.process, &replica, &batch, page_set)
+            let encode =
+                |page_set| self.encode_layer(&replication.process, &replica, &batch, page_set);
+            let (layer, is_resident) = match OptionFuture::from(page_set.map(encode))
                 .await
-                .unzip();
+                .transpose()
+            {
+                Ok(layer) => layer.unzip(),
+                Err(error) => {
+                    tracing::error!(tenant = %replica.tenant, %txid, %error, "a commit cannot be uploaded; closing the tenant");
+                    return replication.spawn_closure(replica);
+                }
+            };
             let entry = Entry {
                 txid,
                 byte_count,

@@ -14,6 +14,7 @@ pub(crate) mod replica;
 pub(crate) mod replica_table;
 mod shipping;
 pub(crate) mod standby_feed;
+mod upload;
 pub(crate) mod wal;
 
 use std::{

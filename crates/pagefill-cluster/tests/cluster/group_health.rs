@@ -910,7 +910,10 @@ async fn drain_does_not_stop_writes_if_the_peers_puts_recover_before_any_gets() 
 
 #[tokio::test(start_paused = true)]
 async fn upload_beyond_the_backlog_limit_refuses_writes_only_in_a_store_outage() {
-    let cluster = Cluster::start(3, Durability::Replicated).await;
+    // With this much memory the transaction does not spill, and is uploaded after its commit.
+    let network = std::sync::Arc::new(crate::support::Network::default());
+    *network.page_memory.lock() = Some(bytesize::ByteSize::gib(2));
+    let cluster = Cluster::start_on(network, 3, Durability::Replicated).await;
     let [owner, ..] = cluster.get_group(0).await;
     cluster.set_put_delay(owner, Duration::from_secs(8));
     cluster.insert_rows(owner, 1).await;

@@ -29,6 +29,7 @@ mod handover;
 mod idle_closure;
 mod idle_tenant;
 mod keys;
+mod large_transactions;
 mod late_activation;
 mod late_requests;
 mod leases;

@@ -52,6 +52,15 @@ impl<'a> ParsedStatement<'a> {
         self.facts.is_delete
     }
 
+    /// Returns whether it is a VACUUM, or creates, changes, drops, analyzes or rebuilds an object
+    /// without creating a temporary one. Its time can grow with the database.
+    pub fn is_schema_change(&self) -> bool {
+        matches!(
+            self.kind,
+            StatementKind::SchemaWrite | StatementKind::Vacuum
+        ) && !creates_temporary_object(self.sql)
+    }
+
     /// Returns whether it is a DROP of any object.
     pub fn is_drop(&self) -> bool {
         self.facts.is_drop

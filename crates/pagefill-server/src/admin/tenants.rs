@@ -58,6 +58,12 @@ define_operation!(
     "Deletes the objects that nothing needs."
 );
 define_operation!(
+    cancel_schema_change,
+    CancelSchemaChange,
+    "/admin/v1/tenants/{tenant}/cancel",
+    "Stops a running schema change or VACUUM, which is rolled back."
+);
+define_operation!(
     pause_fill,
     PauseFill,
     "/admin/v1/tenants/{tenant}/fill/pause",
@@ -83,6 +89,7 @@ pub(super) fn build_router() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(compact_tenant))
         .routes(routes!(snapshot_tenant))
         .routes(routes!(collect_garbage))
+        .routes(routes!(cancel_schema_change))
         .routes(routes!(pause_fill))
         .routes(routes!(resume_fill))
         .routes(routes!(accept_data_loss))

@@ -10,7 +10,7 @@ use super::Executor;
 use crate::allocation_guard::{Refusal, guard_allocations};
 use crate::sandbox::Activity;
 use crate::temporary_file::take_temporary_file_error;
-use crate::{Access, FileFailure};
+use crate::{Access, CANCELLATION_CAUSE, FileFailure};
 
 /// The progress handler gets this long to end a statement, which spares a read's transaction.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -149,6 +149,14 @@ impl Executor {
         ))
     }
 
+    /// Returns the name and the value of the running statement's timeout.
+    fn get_statement_timeout(&self) -> (&'static str, Duration) {
+        match self.transaction.has_schema_change {
+            true => ("schema-change-timeout", self.limits.schema_change_timeout),
+            false => ("statement-timeout", self.limits.statement_timeout),
+        }
+    }
+
     pub(super) fn start_activity(&self, activity: Activity) {
         // A rollback can fail to write back pages, which the file discards anyway.
         (self.take_file_failure)();
@@ -156,7 +164,7 @@ impl Executor {
         self.is_snapshot_stale.set(false);
         let mut sandbox = self.sandbox.lock();
         sandbox.activity = activity;
-        sandbox.deadline = Instant::now().checked_add(self.limits.statement_timeout);
+        sandbox.deadline = Instant::now().checked_add(self.get_statement_timeout().1);
         sandbox.denial = None;
         sandbox.rowid_zero_tables.clear();
         sandbox.was_in_transaction = !self.connection.is_autocommit();
@@ -200,10 +208,13 @@ impl Executor {
                     .map(FileFailure::into_cause)
                     .or(take_temporary_file_error())
             }
-            "SQLITE_INTERRUPT" => Some(format!(
-                "statement-timeout is {:?}",
-                limits.statement_timeout
-            )),
+            "SQLITE_INTERRUPT" => Some(match &self.sandbox.lock().progress.pacer {
+                Some(pacer) if pacer.is_cancelled() => CANCELLATION_CAUSE.to_owned(),
+                _ => {
+                    let (name, timeout) = self.get_statement_timeout();
+                    format!("{name} is {timeout:?}")
+                }
+            }),
             "SQLITE_NOMEM" => Some(format!(
                 "max-sqlite-heap-size is {}, and a tenant may use 7/8 of what other tenants leave",
                 limits.max_sqlite_heap_size

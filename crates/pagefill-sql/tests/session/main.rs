@@ -15,6 +15,7 @@ mod response;
 mod row_counts;
 mod sandbox;
 mod schema_cache;
+mod schema_change;
 mod speculation;
 mod transaction;
 

@@ -44,14 +44,6 @@ fn convert_error(error: io::Error) -> FileError {
 
 /// The database has one connection at a time, so it needs no locks.
 impl DatabaseFile for NamedFile {
-    fn begin_read(&mut self) -> Result<(), FileError> {
-        Ok(())
-    }
-
-    fn begin_write(&mut self) -> Result<(), FileError> {
-        Ok(())
-    }
-
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
         Ok(self.file.read_at(buffer, offset).map_err(convert_error)? == buffer.len())
     }
@@ -72,12 +64,6 @@ impl DatabaseFile for NamedFile {
     fn get_length(&self) -> u64 {
         self.file.get_length()
     }
-
-    fn commit(&mut self) -> Result<(), FileError> {
-        Ok(())
-    }
-
-    fn unlock(&mut self, _keeps_read: bool) {}
 
     fn record_error(&mut self, error: FileError) {
         self.activity.lock().first_error.get_or_insert(error);

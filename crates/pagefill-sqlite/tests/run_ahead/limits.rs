@@ -1,13 +1,10 @@
 //! The limits on a request's failed fetches, and on the uncommitted pages of all tenants.
 
-use std::time::Duration;
-
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pagefill_hrana::StreamResult;
 use pagefill_sqlite::Connection;
 use pagefill_volume::ResourceBudget;
-use tokio::time::timeout;
 
 use crate::*;
 
@@ -76,37 +73,33 @@ async fn misses_after_a_failed_fetch_fail_with_its_error() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_one_transaction_grows_past_the_page_memory() {
-    const STATEMENTS: &[&str] = &["BEGIN", "INSERT INTO item VALUES (zeroblob(8000000))"];
+async fn transactions_beyond_the_page_memory_spill_and_commit_without_it() {
+    const STATEMENTS: &[&str] = &[
+        "BEGIN",
+        "INSERT INTO item VALUES (printf('%.8000000c', 'x'))",
+    ];
+    const CHECK: &str = "SELECT body = printf('%.8000000c', 'x') FROM item";
     let fixture = Fixture::new("CREATE TABLE item (body)").await;
-    let limits = create_limits(4 << 20);
-    let open = || fixture.open_with_limits(true, limits.clone());
-    let first = run_statements(open().await, STATEMENTS).await;
-    let mut second = tokio::spawn(run_statements(open().await, STATEMENTS));
-    assert!(timeout(Duration::from_secs(1), &mut second).await.is_err());
-    let first_results = first.1;
-    run_blocking(move || drop(first.0)).await;
-    for results in [first_results, second.await.unwrap().1] {
-        assert_eq!(serde_json::to_value(results).unwrap()[1]["type"], "ok");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn larger_transaction_grows_although_a_small_one_has_passed_the_page_memory_first() {
-    let fixture = Fixture::new("CREATE TABLE item (body)").await;
-    let limits = create_limits(32 << 20);
-    let mut streams = Vec::new();
-    // SQLite's cache holds 2 MB of each. The second takes the total past half of the budget.
-    for byte_count in [16_000_000, 6_000_000] {
+    let (limits, mut streams) = (create_limits(4 << 20), Vec::new());
+    for _ in 0..2 {
         let database = fixture.open_with_limits(true, limits.clone()).await;
-        let insert = format!("INSERT INTO item VALUES (zeroblob({byte_count}))");
-        let (connection, results) = run_statements(database.clone(), &["BEGIN", &insert]).await;
+        let (connection, results) = run_statements(database.clone(), STATEMENTS).await;
         assert_success(&results);
         streams.push((database, connection));
     }
-    let (database, connection) = streams.remove(0);
-    let statements = ["INSERT INTO item VALUES (zeroblob(6000000))"];
-    assert_success(&continue_stream(database, connection, &statements).await.1);
+    for (database, connection) in streams {
+        assert_success(
+            &continue_stream(database.clone(), connection, &["COMMIT"])
+                .await
+                .1,
+        );
+        assert!(database.volume.get_change_bytes() < 4 << 20);
+        let results = run_statements(database, &[CHECK]).await.1;
+        assert_eq!(
+            assert_success(&results)["result"]["rows"][0][0]["value"],
+            "1"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -143,8 +136,7 @@ async fn rollback_of_pages_that_were_dirty_before_the_savepoint_does_not_wait_fo
             "SELECT sum(value) FROM item WHERE rowid > 600",
         ];
         let run = continue_stream(database, connection, &statements);
-        // A wait for memory takes 20 s.
-        let (_, results) = timeout(Duration::from_secs(19), run).await.expect(rollback);
+        let (_, results) = run.await;
         let result = serde_json::json!(results[2]);
         let is_expected = error_code.map_or(result["type"] == "ok", |code| {
             result["error"]["code"].as_str().unwrap().starts_with(code)
@@ -174,8 +166,7 @@ async fn rollback_does_not_wait_for_page_memory() {
         assert_success(&other.1);
         let statements = [rollback, SUM];
         let run = continue_stream(database, connection, &statements);
-        // A wait for memory takes 20 s.
-        let (_, results) = timeout(Duration::from_secs(19), run).await.expect(rollback);
+        let (_, results) = run.await;
         assert_eq!(
             assert_success(&results)["result"]["rows"][0][0]["value"],
             "0"

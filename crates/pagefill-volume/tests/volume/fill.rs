@@ -42,11 +42,12 @@ async fn page_from_before_a_truncation_never_returns() {
     server.volume.checkpoint_and_sync().await.unwrap();
 
     // SQLite may grow a file without writing the new pages, which then read as zeros.
-    let change = server
-        .volume
-        .begin_snapshot()
-        .commit(Default::default(), page_count + 100)
+    let snapshot = server.volume.begin_snapshot();
+    let change = snapshot
+        .create_change(Default::default(), page_count + 100)
         .unwrap();
+    snapshot.append_change(change.clone()).unwrap();
+    drop(snapshot);
     assert!(
         change
             .pages
@@ -125,7 +126,11 @@ async fn snapshot_keeps_its_state_across_commits_and_compaction() {
         );
     }
     assert!(matches!(
-        snapshot.commit(write.pages, write.page_count),
+        snapshot.append_change(
+            snapshot
+                .create_change(write.pages.into(), write.page_count)
+                .unwrap()
+        ),
         Err(VolumeError::SnapshotExpired)
     ));
 }

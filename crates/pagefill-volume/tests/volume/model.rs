@@ -38,7 +38,11 @@ async fn run_step(
     let server = &servers[index];
     sleep(Duration::from_millis(fastrand::u64(..30))).await;
     match fastrand::u8(..100) {
-        0..35 => {
+        0..12 => {
+            let write = owner.get_pages().generate_any_write();
+            servers[0].commit_spilled(owner, &write).await
+        }
+        12..35 => {
             servers[0]
                 .commit(owner, &owner.get_pages().generate_any_write())
                 .await

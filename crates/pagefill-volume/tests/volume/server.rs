@@ -85,10 +85,27 @@ impl Server {
 
     /// Makes `write` visible in the volume, and not durable.
     pub fn submit(&self, write: &Write) {
-        self.volume
-            .begin_snapshot()
-            .commit(write.pages.clone(), write.page_count)
-            .unwrap();
+        let snapshot = self.volume.begin_snapshot();
+        let change = snapshot.create_change(write.pages.clone().into(), write.page_count);
+        snapshot.append_change(change.unwrap()).unwrap();
+    }
+
+    /// Like `commit`, with a random part of the pages spilled. Some were spilled in another version.
+    pub async fn commit_spilled(&self, owner: &mut Owner, write: &Write) {
+        let mut pages = pagefill_volume::WrittenPages::from(write.pages.clone());
+        let rewritten = Vec::from_iter(write.pages.iter().filter(|_| fastrand::bool()));
+        for (page_number, page) in &rewritten {
+            pages.insert_page(**page_number, vec![7; page.len()].into());
+        }
+        pages.spill_pages(&self.volume).unwrap();
+        for (page_number, page) in rewritten {
+            pages.insert_page(*page_number, page.clone());
+        }
+        let snapshot = self.volume.begin_snapshot();
+        let change = snapshot.create_change(pages, write.page_count);
+        snapshot.append_change(change.unwrap()).unwrap();
+        drop(snapshot);
+        owner.commit(write, 1).await;
     }
 
     pub async fn commit(&self, owner: &mut Owner, write: &Write) {

@@ -147,6 +147,7 @@ async fn every_operation_matches_the_document() {
         ("acme", "POST tenants/{tenant}/compact", "", 200),
         ("acme", "POST tenants/{tenant}/snapshot", "", 200),
         ("acme", "POST tenants/{tenant}/gc", "", 200),
+        ("acme", "POST tenants/{tenant}/cancel", "", 200),
         ("acme", "POST tenants/{tenant}/fill/pause", "", 200),
         ("acme", "POST tenants/{tenant}/fill/resume", "", 200),
         ("acme", "POST tenants/{tenant}/accept-data-loss", "", 200),

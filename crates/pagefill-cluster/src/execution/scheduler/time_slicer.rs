@@ -2,13 +2,13 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use pagefill_sql::Pacer;
+use pagefill_sql::{Pacer, PageAccess};
 use pagefill_storage::block_on;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -20,8 +20,10 @@ use crate::{
             Permit, Resource, Scheduler,
             account::{Account, MAX_SHORT_RUN, TIME_SLICE},
         },
+        schema_change::RequestProgress,
     },
     peers::request_lease::RequestLease,
+    replication::owner::Owner,
 };
 
 #[derive(Default)]
@@ -42,6 +44,8 @@ pub(crate) struct TimeSlicer {
     account: Arc<Account>,
     deadline: Option<Instant>,
     lease: Option<Arc<RequestLease>>,
+    owner: Weak<Owner>,
+    pub progress: Arc<RequestProgress>,
     is_dropped: AtomicBool,
     state: Mutex<State>,
 }
@@ -61,12 +65,15 @@ impl TimeSlicer {
         account: Arc<Account>,
         deadline: Option<Instant>,
         lease: Option<Arc<RequestLease>>,
+        owner: Weak<Owner>,
     ) -> Arc<Self> {
         Arc::new(Self {
             scheduler,
             account,
             deadline,
             lease,
+            owner,
+            progress: Arc::default(),
             is_dropped: false.into(),
             state: Mutex::default(),
         })
@@ -75,6 +82,14 @@ impl TimeSlicer {
     /// Gives the run its first core before it begins.
     pub fn set_core(&self, core: Option<Permit>) {
         self.state.lock().core = core;
+    }
+
+    /// Called when the run has ended.
+    pub fn end_run(&self) {
+        self.release_core();
+        if let Some(owner) = self.owner.upgrade() {
+            (owner.get_sessions().schema_changes).end_request(&self.progress);
+        }
     }
 
     /// Returns the CPU time for which the tenant's quota has been charged.
@@ -129,6 +144,9 @@ impl TimeSlicer {
 
 impl Pacer for TimeSlicer {
     fn pace(&self) -> bool {
+        if self.is_cancelled() {
+            return false;
+        }
         {
             // The thread's CPU clock costs a system call, so it is read less often than this one.
             let (mut state, now) = (self.state.lock(), Instant::now());
@@ -149,8 +167,26 @@ impl Pacer for TimeSlicer {
     }
 
     fn begin_commit(&self) -> bool {
-        let may_commit = self.check_caller();
+        let may_commit = self.check_caller() && !self.is_cancelled();
         self.state.lock().has_committed |= may_commit;
         may_commit
+    }
+
+    fn begin_schema_change(&self, sql: &str) {
+        if let Some(owner) = self.owner.upgrade() {
+            (owner.get_sessions().schema_changes).begin_statement(&self.progress, sql);
+        }
+    }
+
+    fn count_page(&self, access: PageAccess) {
+        let counter = match access {
+            PageAccess::Read => &self.progress.read_page_count,
+            PageAccess::Write => &self.progress.written_page_count,
+        };
+        counter.fetch_add(1, Relaxed);
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.progress.is_cancelled.load(Relaxed)
     }
 }

@@ -43,8 +43,17 @@ pub fn copy_files(source: &Path, destination: &Path) {
 impl Cluster {
     /// Starts `server_count` servers, and creates a tenant with the empty table `item`.
     pub async fn start(server_count: usize, durability: Durability) -> Self {
+        Self::start_on(Arc::default(), server_count, durability).await
+    }
+
+    /// Like `start`, with the server options of `network`.
+    pub async fn start_on(
+        network: Arc<Network>,
+        server_count: usize,
+        durability: Durability,
+    ) -> Self {
         let mut cluster = Self {
-            network: Arc::default(),
+            network,
             processes: Vec::new(),
             tenant: "app".parse().unwrap(),
             directory: tempfile::tempdir().unwrap(),

@@ -61,6 +61,8 @@ pub struct Network {
     pub page_memory: Mutex<Option<ByteSize>>,
     /// The `--snapshot-interval` of the servers that start later.
     pub snapshot_interval: Mutex<Option<Duration>>,
+    /// The `--takeover-timeout` of the servers that start later.
+    pub takeover_timeout: Mutex<Option<Duration>>,
     pub bucket: Arc<InMemory>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
@@ -178,6 +180,7 @@ impl Network {
                 .filter(|zone| zone.starts_with("zone")),
             page_memory: self.page_memory.lock().unwrap_or(options.page_memory),
             snapshot_interval: (self.snapshot_interval.lock()).unwrap_or(options.snapshot_interval),
+            takeover_timeout: *self.takeover_timeout.lock(),
             ..options
         };
         let transport = Arc::new(NodeTransport {

@@ -5,6 +5,7 @@ mod fault_proxy;
 mod faults;
 mod replay;
 mod routes;
+mod schema_changes;
 mod security;
 mod statements;
 mod transactions;
