@@ -37,8 +37,16 @@ pub(crate) enum Remedy {
     OmitKey,
     /// The key's time or position is out of range.
     ReplaceKey,
+    /// The same, and no copy with the key can run any more.
+    ReplaceObsoleteKey,
     /// The server belongs to another cluster than the route.
     DiscardRoute,
+}
+
+impl Remedy {
+    pub fn replaces_key(self) -> bool {
+        matches!(self, Self::ReplaceKey | Self::ReplaceObsoleteKey)
+    }
 }
 
 impl Failure {
@@ -191,7 +199,7 @@ pub(crate) fn decode_response(
     if !response.status().is_success() {
         let mut failure = decode_error(response);
         failure.remedy = find_remedy(response, failure.error.code(), has_key);
-        failure.may_have_run &= failure.remedy != Some(Remedy::ReplaceKey);
+        failure.may_have_run &= !failure.remedy.is_some_and(Remedy::replaces_key);
         return Err(failure);
     }
     // One validation of the whole body is faster than one for each string.
@@ -257,7 +265,12 @@ fn find_remedy(response: &Response<Bytes>, code: &str, has_key: bool) -> Option<
         (421, _) => Some(Remedy::DiscardRoute),
         (404, "TENANT_NOT_FOUND") => None,
         (404, _) | (503, "KEYS_UNAVAILABLE") if has_key => Some(Remedy::OmitKey),
-        (500, _) if has_key && headers.contains_key(KEY_REFUSED_HEADER) => Some(Remedy::ReplaceKey),
+        (500, _) if has_key && let Some(refusal) = headers.get(KEY_REFUSED_HEADER) => {
+            Some(match refusal == "obsolete" {
+                true => Remedy::ReplaceObsoleteKey,
+                false => Remedy::ReplaceKey,
+            })
+        }
         (_, "OVERLOADED") => (parse_header(RETRY_AFTER_HEADER).map(Duration::from_millis))
             .or_else(|| parse_header(RETRY_AFTER.as_str()).map(Duration::from_secs))
             .map(Remedy::Wait),

@@ -7,6 +7,7 @@
 //! - A transaction is replayed only if no copy of its last request can have committed, and only while
 //!   the application has seen a response to each earlier one.
 //! - A keyed request never continues a stream in a tenant that was created after that stream got state.
+//!   No transaction is replayed in one that was created or restored in place since it began.
 
 use hyper::header::HeaderValue;
 use pagefill_hrana::StreamRequest;
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 use crate::codec::{Failure, Remedy, Reply};
 use crate::connection_state::{ConnectionState, TRANSIENT_SETTING};
 use crate::effects::{Effects, TransactionFacts};
-use crate::request::{BatonInspector, Payload, Request};
+use crate::request::{BatonInspector, Payload, Request, RequestKind};
 use crate::routing::{Heartbeats, Router, Safety};
 use crate::transcript::Transcript;
 use crate::{Error, Result};
@@ -176,6 +177,7 @@ impl Session {
             application_key,
             // The baton of a transaction is invalid in another tenant.
             stream_epoch: self.stream_epoch.filter(|_| self.transaction.is_none()),
+            replayed_baton: None,
         };
         let (mut reply, transcript) = match &mut self.transaction {
             Some(transaction) => {
@@ -226,7 +228,7 @@ impl Session {
     /// Reports a key that was refused with `stream_epoch` as `STREAM_EXPIRED`. The next request
     /// restores the settings in the current tenant.
     fn expire_refused_stream(&mut self, mut failure: Failure) -> Failure {
-        if failure.remedy == Some(Remedy::ReplaceKey)
+        if failure.remedy.is_some_and(Remedy::replaces_key)
             && !failure.may_have_run
             && self.stream_epoch.take().is_some()
         {
@@ -298,12 +300,26 @@ impl Session {
         deadline: Instant,
     ) -> Result<()> {
         let mut baton: Option<String> = None;
-        for (index, entry) in transcript.entries.iter().enumerate() {
-            let (request, is_in_transaction) = (&entry.request, baton.is_some());
+        let replayed_baton = (self.transaction.as_ref())
+            .and_then(|transaction| HeaderValue::from_str(&transaction.baton).ok());
+        // A cursor has no key, so it cannot name the transaction that it replays.
+        let has_pipeline =
+            (transcript.entries.iter()).any(|entry| entry.request.kind == RequestKind::Pipeline);
+        let empty_pipeline = (!has_pipeline)
+            .then(|| Request::pipeline(Vec::new()))
+            .transpose()?;
+        let requests = (transcript
+            .entries
+            .iter()
+            .map(|entry| (&entry.request, Some(entry))))
+        .chain(empty_pipeline.iter().map(|request| (request, None)));
+        for (index, (request, entry)) in requests.enumerate() {
+            let is_in_transaction = baton.is_some();
             let safety = Safety {
                 is_in_transaction,
                 needs_key: true,
                 stream_epoch: self.stream_epoch,
+                replayed_baton: replayed_baton.clone(),
                 ..Safety::default()
             };
             let result = match is_in_transaction {
@@ -320,7 +336,7 @@ impl Session {
             };
             let error = match result {
                 Ok(reply) => {
-                    let is_same = entry.matches(&reply);
+                    let is_same = entry.map_or(!reply.is_autocommit, |entry| entry.matches(&reply));
                     baton = reply.baton;
                     let number = index + 1;
                     let message = || format!("its request {number} has another result now");

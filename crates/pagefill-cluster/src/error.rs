@@ -28,6 +28,8 @@ pub enum ErrorKind {
     NotApplied,
     /// This copy did not run, because a server on its way is of a release without keys.
     KeysUnavailable,
+    /// Like `KeyRefused`, and no copy runs any more: the tenant was deleted or restored in place.
+    KeyObsolete,
 }
 
 /// Why a request failed, where a caller acts on more than the `ErrorKind`. The order of the variants

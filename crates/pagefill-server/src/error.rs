@@ -54,7 +54,7 @@ impl From<RequestError> for ApiError {
             ErrorKind::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED"),
             ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "UNAVAILABLE"),
             // Not 502 to 504, which proxies retry: the write may have been applied.
-            ErrorKind::OutcomeUnknown | ErrorKind::KeyRefused => {
+            ErrorKind::OutcomeUnknown | ErrorKind::KeyRefused | ErrorKind::KeyObsolete => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "OUTCOME_UNKNOWN")
             }
             ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL"),

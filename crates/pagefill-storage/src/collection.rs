@@ -97,7 +97,7 @@ impl Inventory {
         manifest: Manifest,
         is_final: impl Fn(LayerId) -> bool,
     ) -> Result<Garbage, StorageError> {
-        let key_archives = bucket.list_released_key_archives(&manifest).await?;
+        let key_archives = bucket.list_expired_key_archives().await?;
         let reachability = Reachability::new(&manifest);
         Ok(Garbage {
             bucket: bucket.clone(),

@@ -30,7 +30,7 @@ pub(crate) async fn unregister_tenant(
     tombstone: &Manifest,
 ) -> Result<(), StorageError> {
     let mut keys = bucket.list_ended_entry_keys(tombstone).await?;
-    keys.extend(bucket.list_released_key_archives(tombstone).await?);
+    keys.extend(bucket.list_expired_key_archives().await?);
     keys.extend(["boot", CHECKPOINT_NAME].map(|name| bucket.format_key(name)));
     Ok(bucket.store.delete(&keys, Priority::Commit).await?)
 }
@@ -123,12 +123,15 @@ pub(crate) async fn write_tombstone(
 
 /// Writes the tombstone of a tenant whose log ends in a deletion. Returns whether the tenant is gone.
 pub async fn finish_deletion(bucket: &TenantBucket) -> Result<bool, StorageError> {
-    let state = match Log::open_current(bucket.clone(), Priority::Commit).await {
-        Ok(log) => log.lock_head().state.clone(),
+    let log = match Log::open_current(bucket.clone(), Priority::Commit).await {
+        Ok(log) => log,
         Err(StorageError::TenantNotFound(_)) => return Ok(true),
         Err(error) => return Err(error),
     };
+    let state = log.lock_head().state.clone();
     if state.is_deleted {
+        // The tombstone's floor passes the tail.
+        log.archive_keys(state.position).await?;
         write_tombstone(bucket, &state).await?;
     }
     Ok(state.is_deleted)
@@ -144,22 +147,28 @@ fn is_earlier_layer(manifest: &Manifest, id: LayerId) -> bool {
 }
 
 /// Applies `change` to the manifest, deletes what the name's earlier tenants no longer need, and
-/// returns the changed manifest.
+/// returns the changed manifest, and whether a later sweep must delete key archives.
 async fn collect_earlier_tenants(
     bucket: &TenantBucket,
     inventory: Inventory,
     change: impl Fn(&mut Manifest),
-) -> Result<Manifest, StorageError> {
+) -> Result<(Manifest, bool), StorageError> {
     let (garbage, manifest) = release_objects(bucket, inventory, change, is_earlier_layer).await?;
     garbage.delete().await?;
-    withdraw_sweep_request(bucket, &manifest).await?;
-    Ok(manifest)
+    // The collections of a later tenant of the name delete them too.
+    let has_archives = bucket.erase_archived_responses(&manifest).await?
+        && manifest.lifecycle == TenantLifecycle::Deleted;
+    if !has_archives {
+        withdraw_sweep_request(bucket, &manifest).await?;
+    }
+    Ok((manifest, has_archives))
 }
 
 /// Deletes what deleted tenants and abandoned creations of a name have left, as far as retention
 /// and forks allow, and withdraws the request to sweep once nothing is left.
 ///
-/// Returns whether the name only waits for forks, none of which has released its pin in this sweep.
+/// Returns whether the name only waits for keys to expire or for forks, none of which has released
+/// its pin in this sweep.
 pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, StorageError> {
     finish_deletion(bucket).await?;
     let manifest = bucket.read_existing_manifest(Priority::Maintenance).await?;
@@ -182,9 +191,11 @@ pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, Storage
         return Ok(false);
     }
     let inventory = Inventory::take(bucket, released_pins).await?;
-    let swept =
+    let (swept, has_archives) =
         collect_earlier_tenants(bucket, inventory, |manifest| expiry.apply(manifest)).await?;
-    Ok(is_unchanged && swept.lifecycle == TenantLifecycle::Deleted && !swept.pins.is_empty())
+    Ok(is_unchanged
+        && swept.lifecycle == TenantLifecycle::Deleted
+        && (has_archives || !swept.pins.is_empty()))
 }
 
 /// A purge that has deleted every object that it listed.
@@ -248,7 +259,7 @@ pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, Stora
     let pins = bucket.update_manifest(drop_deleted).await?.pins;
     let inventory = Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
     Ok(Purge {
-        manifest: collect_earlier_tenants(bucket, inventory, |_| {}).await?,
+        manifest: collect_earlier_tenants(bucket, inventory, |_| {}).await?.0,
         store: bucket.store.clone(),
         tenant: bucket.tenant.clone(),
     })

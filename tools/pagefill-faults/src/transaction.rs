@@ -122,11 +122,7 @@ pub async fn run_transaction(
             },
         },
     };
-    let record_operation = |reads, writes, mut outcome| {
-        // Only a read of the same driver or proxy settles its unknown write.
-        if let Outcome::Unknown { has_response, .. } = &mut outcome {
-            *has_response &= matches!(entry, Entry::Server(..));
-        }
+    let record_operation = |reads, writes, outcome| {
         recorder.record_operation(Operation {
             is_backup_read: false,
             description: format!("{kind:?} over {transport} at {entry_name}"),

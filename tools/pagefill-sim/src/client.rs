@@ -29,6 +29,8 @@ pub enum Failure {
     Statement(Error),
     /// The server that the client had sent the request to was killed.
     ConnectionLost,
+    /// The client had no network from its first copy until the deadline of its key had passed.
+    ClientDisconnected,
     /// No copy of a request with a key has had a final answer in time. Holds the last error.
     KeyUnsettled(Box<Failure>),
 }
@@ -38,12 +40,13 @@ impl Failure {
         match self {
             Self::Request(error) | Self::Statement(error) => &error.code,
             Self::ConnectionLost => "CONNECTION_LOST",
+            Self::ClientDisconnected => "CLIENT_DISCONNECTED",
             Self::KeyUnsettled(failure) => failure.get_code(),
         }
     }
 
     pub fn is_outcome_unknown(&self) -> bool {
-        matches!(self, Self::KeyUnsettled(_))
+        matches!(self, Self::KeyUnsettled(_) | Self::ClientDisconnected)
             || matches!(self.get_code(), "OUTCOME_UNKNOWN" | "CONNECTION_LOST")
     }
 }

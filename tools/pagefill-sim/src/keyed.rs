@@ -12,12 +12,14 @@ use crate::{
     client::{Failure, HttpRequest},
     cluster::Cluster,
     random::{choose, draw_chance, draw_duration},
-    trace::record_event,
+    trace::{has_recorded, record_event},
     workload::advance_counter,
 };
 
 /// After this the client reports an unknown outcome.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// It first tries to settle a timed key for this much longer, after which any read settles the write.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
 /// A copy can arrive this late, long after its client has an answer.
 const MAX_DELIVERY_DELAY: Duration = Duration::from_secs(12);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -42,6 +44,8 @@ struct Copies<'a> {
     cluster: &'a Arc<Cluster>,
     request: HttpRequest,
     origin: Option<KeyOrigin>,
+    timeout: Duration,
+    deadline: Instant,
 }
 
 impl Copies<'_> {
@@ -51,14 +55,18 @@ impl Copies<'_> {
         kind: &'static str,
     ) -> impl Future<Output = (&'static str, Result<Bytes, Failure>)> + use<> {
         let (cluster, mut request) = (self.cluster.clone(), self.request.clone());
-        if let Some(KeyOrigin {
-            time_ms,
-            position: Some((epoch, txid)),
-        }) = self.origin
-        {
-            let attempt = format!("{kind}; time={time_ms}; position={epoch}.{txid}");
+        if let Some(KeyOrigin { time_ms, position }) = self.origin {
+            let deadline_ms = time_ms + self.timeout.as_millis() as u64;
+            let mut attempt = format!("{kind}; time={time_ms}; deadline={deadline_ms}");
+            attempt.extend(position.map(|(epoch, txid)| format!("; position={epoch}.{txid}")));
             request.headers.push(("pagefill-attempt", attempt));
         }
+        let end = match kind == "settle" || self.origin.is_none() {
+            true => self.deadline + MAX_CLOCK_ERROR,
+            false => self.deadline,
+        };
+        let timeout_ms = (end - Instant::now()).as_millis() + 1;
+        (request.headers).push(("pagefill-timeout-ms", timeout_ms.to_string()));
         // Without a fault, a disconnect could end a transaction.
         request.timeout = (request.closes_new_stream && draw_chance(0.1))
             .then(|| draw_duration(Duration::from_millis(30)));
@@ -75,16 +83,25 @@ impl Copies<'_> {
         async move { (kind, task.await.expect("a copy does not panic")) }
     }
 
+    /// Sends one copy, and then has no network until it reports an unknown outcome.
+    async fn abandon_request(&self) -> Result<Bytes, Failure> {
+        drop(self.send_copy("first"));
+        sleep(self.timeout + MAX_CLOCK_ERROR).await;
+        Err(Failure::ClientDisconnected)
+    }
+
     /// Follows the rules of `docs/http-api.md` for a client that hedges.
     async fn find_outcome(&self) -> Result<Bytes, Failure> {
-        let (is_timed, deadline) = (self.origin.is_some(), Instant::now() + REQUEST_TIMEOUT);
+        let (is_timed, deadline) = (self.origin.is_some(), self.deadline);
         let max_hedge_delay = Duration::from_millis(choose(&[5, 50, 1000]));
         let mut copies = FuturesUnordered::from_iter([self.send_copy("first")]);
         let (mut has_repeat, mut has_unknown_copy, mut next_kind) = (false, false, "repeat");
         let (mut last_error, mut unknown_error) = (None, None);
+        let timeout_error = || Failure::Request(Error::new("UNAVAILABLE", "no copy was answered"));
         loop {
             let hedge_delay = match copies.len() {
                 ..MAX_HEDGE_COUNT => draw_duration(max_hedge_delay),
+                _ if Instant::now() > deadline => MAX_RETRY_DELAY / 2,
                 _ => 4 * MAX_RETRY_DELAY,
             };
             match timeout(hedge_delay, copies.next()).await {
@@ -93,7 +110,7 @@ impl Copies<'_> {
                 Ok(Some((_, Err(failure)))) => {
                     has_unknown_copy |= failure.is_outcome_unknown();
                     match failure.get_code() {
-                        "NOT_APPLIED" => break Err(last_error.unwrap_or(failure)),
+                        "NOT_APPLIED" => break Err(last_error.unwrap_or_else(timeout_error)),
                         "STREAM_EXPIRED" => break Err(failure),
                         _ if copies.is_empty() && !has_unknown_copy => break Err(failure),
                         _ if failure.is_outcome_unknown() => {
@@ -113,9 +130,10 @@ impl Copies<'_> {
                 }
                 Ok(None) | Err(_) => {}
             }
-            if Instant::now() > deadline {
-                let timeout_error =
-                    || Failure::Request(Error::new("UNAVAILABLE", "no copy was answered"));
+            if is_timed && Instant::now() > deadline {
+                next_kind = "settle";
+            }
+            if Instant::now() > deadline + MAX_CLOCK_ERROR {
                 let failure = last_error.or(unknown_error).unwrap_or_else(timeout_error);
                 break Err(Failure::KeyUnsettled(failure.into()));
             }
@@ -144,22 +162,30 @@ impl KeyedClient {
                 );
                 let server = server.ok_or(Failure::ConnectionLost)?;
                 let origin = server.run(|node| async move { node.get_key_origin(&name) });
-                // Without a position, a late copy could run in a later tenant of the name.
-                match origin.await.ok_or(Failure::ConnectionLost)? {
-                    KeyOrigin { position: None, .. } => return request.send(&server).await,
-                    origin => Some(origin),
-                }
+                Some(origin.await.ok_or(Failure::ConnectionLost)?)
             }
         };
         request.path = request.path.replace("/pipeline", "/keyed/pipeline");
         (request.headers).push(("idempotency-key", advance_counter().to_string()));
+        // No request fails in a schedule without faults.
+        let has_fault = has_recorded("server stop") || has_recorded("link impairment");
+        let is_abandoned =
+            has_fault && origin.is_some() && request.closes_new_stream && draw_chance(0.03);
+        let timeout = match is_abandoned {
+            true => draw_duration(REQUEST_TIMEOUT / 2),
+            false => REQUEST_TIMEOUT,
+        };
         let cluster = &self.cluster;
-        Copies {
+        let copies = Copies {
             cluster,
             request,
             origin,
+            timeout,
+            deadline: Instant::now() + timeout,
+        };
+        match is_abandoned {
+            true => copies.abandon_request().await,
+            false => copies.find_outcome().await,
         }
-        .find_outcome()
-        .await
     }
 }

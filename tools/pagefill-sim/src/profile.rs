@@ -194,17 +194,13 @@ impl Profile {
             faults.extend(draw_fault_kinds());
         }
         let mut key_kinds = vec![None, choose(&[None, Some(KeyKind::Timed)])];
-        // An opaque key does not outlast its tenant.
-        let ends_tenant = |operation: &SideOperation| {
-            matches!(operation, Replacement | ReplacementDuringRetry | Undeletion)
-        };
         if self == Self::Keys {
             key_kinds = vec![
                 Some(KeyKind::Timed),
                 Some(KeyKind::Timed),
                 Some(KeyKind::Opaque),
             ];
-        } else if !side_operations.iter().any(ends_tenant) && draw_chance(0.2) {
+        } else if draw_chance(0.2) {
             key_kinds.push(Some(KeyKind::Opaque));
         }
         Mix {

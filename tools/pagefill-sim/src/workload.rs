@@ -24,6 +24,7 @@ use crate::{
     checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     client::{Failure, Rows, Stream, collect_rows},
     cluster::Server,
+    keyed::KeyKind,
     process::get_time,
     random::{choose, draw_chance},
     trace::{has_recorded, record_event},
@@ -111,6 +112,7 @@ impl Tenant {
         tracing::info!(?failure, "request failed");
         match failure.get_code() {
             "TENANT_NOT_FOUND" if self.is_possibly_absent() => {}
+            "CLIENT_DISCONNECTED" => {}
             "SQLITE_FULL" | "CURSOR_FAILED" if !uses_temporary_file => {
                 panic!("unexpected error of a request without a temporary file: {failure:?}")
             }
@@ -273,8 +275,8 @@ impl Tenant {
         operation.outcome = match result {
             Ok(observation) => Outcome::Succeeded(observation),
             Err(failure) if failure.is_outcome_unknown() => Outcome::Unknown {
-                // Copies with a key may still be on their way.
-                settled_from: key_kind.is_none().then_some(operation.end),
+                // A copy with an opaque key has no deadline, and may still be on its way.
+                settled_from: (key_kind != Some(KeyKind::Opaque)).then_some(operation.end),
             },
             Err(_) => Outcome::Failed,
         };

@@ -6,6 +6,7 @@
 //!   is none, unless the baton is valid for only one.
 //! - An error says that the request has not run only if that holds for every copy.
 //! - Earlier copies stay open. Closing one would cancel it, and could lose its stream.
+//! - An unknown outcome under the client's own key is reported only once any read settles it.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::exchange::Connected;
 use super::key::{Attempt, Key};
@@ -35,6 +36,8 @@ const MAX_OPEN_COPY_COUNT: usize = 8;
 /// The delay between rounds over all servers doubles from the first to the second.
 const MIN_ROUND_DELAY: Duration = Duration::from_millis(10);
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(500);
+/// This long after a copy's deadline, it has passed on every server's reading of the store's clock.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
 
 /// When to send the next copy.
 enum Trigger {
@@ -49,6 +52,11 @@ enum Step {
     Send(Trigger),
     /// The latest copy is still open, and its trigger stays.
     Continue,
+}
+
+/// Returns whether the failure of a copy with a key holds for all copies.
+fn is_known_not_applied(failure: &Failure) -> bool {
+    matches!(failure.error.code(), "STREAM_EXPIRED" | "NOT_APPLIED")
 }
 
 pub(super) struct Delivery<'a> {
@@ -88,7 +96,7 @@ impl<'a> Delivery<'a> {
             Some(text) => Some(Key::from_application(text.clone())),
             None => safety
                 .needs_key
-                .then(|| router.tenant.create_key(safety.stream_epoch))
+                .then(|| router.tenant.create_key(&safety))
                 .flatten(),
         };
         Self {
@@ -125,6 +133,15 @@ impl<'a> Delivery<'a> {
     }
 
     pub async fn run(mut self) -> Result<Reply, Failure> {
+        match self.send_until_deadline().await {
+            Err(failure) if self.is_commit_in_doubt() && self.runtime.is_some() => {
+                Box::pin(self.settle_commit(failure)).await
+            }
+            result => result,
+        }
+    }
+
+    async fn send_until_deadline(&mut self) -> Result<Reply, Failure> {
         let result = timeout_at(self.deadline, self.send_copies()).await;
         let mut failure = match result {
             Ok(Ok(reply)) => {
@@ -135,8 +152,42 @@ impl<'a> Delivery<'a> {
             Ok(Err(failure)) => failure,
             Err(_) => Failure::not_run(self.report_timeout()),
         };
-        failure.may_have_run = !self.is_known_not_run();
+        // The application may have sent its key before.
+        let is_key_refused = failure.remedy.is_some_and(Remedy::replaces_key)
+            && self.key.as_ref().is_some_and(Key::is_from_application);
+        failure.may_have_run = !self.is_known_not_run() || is_key_refused;
         Err(failure)
+    }
+
+    /// Returns the outcome of a commit that has ended in `failure`, or that failure once no copy
+    /// can be applied after a read has shown it absent.
+    async fn settle_commit(&mut self, failure: Failure) -> Result<Reply, Failure> {
+        let is_final = |failure: &Failure| {
+            failure.remedy == Some(Remedy::ReplaceObsoleteKey)
+                || failure.error.code() == "TENANT_NOT_FOUND"
+        };
+        if is_final(&failure) {
+            self.runtime = None;
+            return Err(failure);
+        }
+        let (settled_at, body) = (self.deadline + MAX_CLOCK_ERROR, self.body.clone());
+        let key = self.key.clone().expect("a commit in doubt has a key");
+        let mut settlement =
+            Self::create_settlement(self.router, self.request, body, key, settled_at);
+        // A commit in doubt is repeated until its deadline.
+        (settlement.safety.may_commit, settlement.may_have_run) = (true, true);
+        let result = match settlement.send_until_deadline().await {
+            Ok(reply) => Ok(reply),
+            Err(last) if is_known_not_applied(&last) => Err(Failure::not_run(failure.error)),
+            Err(last) if is_final(&last) => Err(failure),
+            Err(_) => {
+                sleep_until(settled_at).await;
+                // The request's stream may still hold the write lock, which `drop` releases.
+                return Err(failure);
+            }
+        };
+        self.runtime = None;
+        result
     }
 
     fn report_timeout(&self) -> Error {
@@ -301,8 +352,7 @@ impl<'a> Delivery<'a> {
             Err(failure) => failure,
         };
         self.may_have_run |= failure.may_have_run;
-        if self.key.is_some() && matches!(failure.error.code(), "STREAM_EXPIRED" | "NOT_APPLIED") {
-            // These hold for all copies.
+        if self.key.is_some() && is_known_not_applied(&failure) {
             self.may_have_run = false;
             self.open_servers.clear();
             return Step::Finish(Err(failure));
@@ -329,7 +379,7 @@ impl<'a> Delivery<'a> {
     /// While no copy can have run, the next one is the first of a new key.
     fn renew_unused_key(&mut self) {
         if self.is_known_not_run() && self.runtime.is_some() {
-            self.key = self.router.tenant.create_key(self.safety.stream_epoch);
+            self.key = self.router.tenant.create_key(&self.safety);
             (self.next_attempt, self.has_sent_repeat) = (Attempt::First, false);
         }
     }
@@ -384,7 +434,7 @@ impl<'a> Delivery<'a> {
                 Duration::ZERO
             }
             // `renew_unused_key` has replaced the key if that is safe.
-            Remedy::ReplaceKey => {
+            Remedy::ReplaceKey | Remedy::ReplaceObsoleteKey => {
                 (self.next_attempt == Attempt::First).then_some(Duration::ZERO)?
             }
         };

@@ -106,7 +106,7 @@ impl Router {
             headers.insert(AUTHORIZATION, authorization.clone());
         }
         if let Some((key, attempt)) = key {
-            key.add_headers(headers, attempt);
+            key.add_headers(headers, attempt, timeout);
         }
         request
     }

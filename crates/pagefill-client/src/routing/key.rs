@@ -1,10 +1,11 @@
 //! Idempotency keys, under which any number of copies of a request take effect once.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 
+use super::Safety;
 use super::heartbeat::{HEARTBEAT_TIMEOUT, can_send_heartbeats};
 
 const KEY_HEADER: &str = "idempotency-key";
@@ -26,18 +27,25 @@ pub(super) struct Key {
     /// The time and the position before which no copy can have committed. An application's own key
     /// has none: servers keep it for longer, and any read settles it.
     bounds: Option<String>,
+    /// The store's clock minus this host's.
+    offset_ms: i64,
 }
 
 impl Key {
     pub fn from_application(text: HeaderValue) -> Self {
-        Self { text, bounds: None }
+        Self {
+            text,
+            bounds: None,
+            offset_ms: 0,
+        }
     }
 
     pub fn is_from_application(&self) -> bool {
         self.bounds.is_none()
     }
 
-    pub fn add_headers(&self, headers: &mut HeaderMap, attempt: Attempt) {
+    /// The copy does not begin to commit after `timeout`, however late it arrives.
+    pub fn add_headers(&self, headers: &mut HeaderMap, attempt: Attempt, timeout: Duration) {
         headers.insert(KEY_HEADER, self.text.clone());
         if let Some(bounds) = &self.bounds {
             let word = match attempt {
@@ -45,7 +53,9 @@ impl Key {
                 Attempt::Repeat => "repeat",
                 Attempt::Settle => "settle",
             };
-            let value = HeaderValue::try_from([word, bounds].concat());
+            let deadline_ms = (get_unix_time_ms().saturating_add(self.offset_ms))
+                .saturating_add(timeout.as_millis().try_into().unwrap_or(i64::MAX));
+            let value = HeaderValue::try_from(format!("{word}{bounds}; deadline={deadline_ms}"));
             headers.insert(ATTEMPT_HEADER, value.expect("each part is a header value"));
         }
     }
@@ -84,16 +94,19 @@ impl KeyClock {
 
     /// A generator in the process would give the children of a `fork` the same keys.
     ///
-    /// `stream_epoch` replaces the position's epoch. Servers refuse the key if the tenant was created after it.
-    pub fn create_key(&self, stream_epoch: Option<u64>) -> Option<Key> {
+    /// `safety.stream_epoch` replaces the position's epoch. Servers refuse the key if the tenant was created after it.
+    pub fn create_key(&self, safety: &Safety) -> Option<Key> {
         let mut bytes = [0; 16];
         getrandom::fill(&mut bytes).ok()?;
         let time_ms = get_unix_time_ms().saturating_add(self.offset_ms);
         let (epoch, txid) = self.position.unzip();
-        let mut bounds = match stream_epoch.or(epoch) {
+        let mut bounds = match safety.stream_epoch.or(epoch) {
             Some(epoch) => format!("; time={time_ms}; position={epoch}.{}", txid.unwrap_or(0)),
             None => format!("; time={time_ms}"),
         };
+        if let Some(baton) = &safety.replayed_baton {
+            bounds += &format!("; replay={}", baton.to_str().ok()?);
+        }
         if can_send_heartbeats() {
             bounds += &format!("; heartbeat={}", HEARTBEAT_TIMEOUT.as_millis());
         }
@@ -102,6 +115,7 @@ impl KeyClock {
                 .try_into()
                 .ok()?,
             bounds: Some(bounds),
+            offset_ms: self.offset_ms,
         })
     }
 }

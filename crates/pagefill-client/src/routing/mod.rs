@@ -46,6 +46,8 @@ pub(crate) struct Safety {
     pub application_key: Option<HeaderValue>,
     /// The epoch in which its stream got state. A tenant that was created later refuses its key.
     pub stream_epoch: Option<u64>,
+    /// Of the lost transaction that it replays. A tenant that was created or restored since refuses its key.
+    pub replayed_baton: Option<HeaderValue>,
 }
 
 /// A configuration's URLs, and whether it uses only those.

@@ -1,7 +1,7 @@
 //! Decides keyed requests that their callers have stopped waiting for.
 //!
-//! A read does not settle a keyed request, so a late copy could commit after the application has
-//! looked for its effect. Every later request of the client to that tenant waits for the settlement.
+//! Before its deadline no read settles a keyed request, so a late copy could commit after the
+//! application has cancelled it and looked for its effect. Every later request of the client to that tenant waits for the settlement.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,9 @@ impl Router {
             Err(Failure { error, remedy, .. })
                 if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Timeout)
                     && unsettled.abandoned_at.elapsed() < MAX_UNSETTLED_DURATION
-                    && !matches!(remedy, Some(Remedy::OmitKey | Remedy::ReplaceKey)) =>
+                    && !remedy.is_some_and(|remedy| {
+                        remedy == Remedy::OmitKey || remedy.replaces_key()
+                    }) =>
             {
                 return Err(Failure::not_run(error));
             }

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::key::{Key, KeyClock};
 use super::server::{Observers, Server};
 use super::settlement::UnsettledRequest;
-use super::{Router, Servers};
+use super::{Router, Safety, Servers};
 use crate::Config;
 use crate::config::Endpoint;
 
@@ -76,9 +76,9 @@ impl Tenant {
         (self.lock_state().keys_refused_at).is_none_or(|time| time.elapsed() >= KEY_RETRY_INTERVAL)
     }
 
-    pub fn create_key(&self, stream_epoch: Option<u64>) -> Option<Key> {
+    pub fn create_key(&self, safety: &Safety) -> Option<Key> {
         let clock = self.has_keys().then(|| self.lock_state().clock.clone())?;
-        clock.create_key(stream_epoch)
+        clock.create_key(safety)
     }
 
     pub fn suspend_keys(&self) {

@@ -268,6 +268,18 @@ impl Executor {
         Ok(())
     }
 
+    /// Refuses to run a copy after its deadline, which a client with a wrong clock can then correct.
+    fn check_key_deadline(&self, key: &IdempotencyKey) -> Result<(), GateError> {
+        let now_ms = self.process.store.get_unix_time_ms();
+        match (key.deadline_ms).and_then(|deadline_ms| now_ms.checked_sub(deadline_ms)) {
+            Some(delay_ms) => {
+                let message = format!("the key's deadline has passed by {delay_ms} ms");
+                Err(report_failure(ErrorKind::KeyRefused, message))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Waits until no other copy with `key` runs, and decides what this one does.
     pub(super) async fn decide_copy(
         &self,
@@ -311,7 +323,12 @@ impl Executor {
                 replica.remove_expired_keys(owner, &mut table);
                 let decision = table.begin_copy(&key.copy, request_id, || {
                     let head = replica.log.lock_head();
-                    head.keys.look_up_key(&key.copy.key, &head.state)
+                    match key.replayed_epoch {
+                        Some(epoch) if head.state.has_discontinuity_after(epoch) => {
+                            KeyLookup::Obsolete
+                        }
+                        _ => head.keys.look_up_key(&key.copy.key, &head.state),
+                    }
                 });
                 (decision, table.get_request_id(name))
             };
@@ -323,6 +340,7 @@ impl Executor {
                         return Err(GateError::SteppedDown);
                     }
                     self.check_new_key(replica, owner, &key)?;
+                    self.check_key_deadline(&key)?;
                     return Ok(KeyVerdict::Run(lock.into()));
                 }
                 Decision::Conclude(outcome) => {
@@ -387,8 +405,12 @@ impl Executor {
                         .map_err(report_store_error)?;
                     continue;
                 }
+                Decision::Logged(KeyLookup::Obsolete) => {
+                    let message = "the tenant was deleted or restored in place after the request was first sent; this copy did not run";
+                    return Err(report_failure(ErrorKind::KeyObsolete, message));
+                }
                 Decision::Logged(KeyLookup::Undecidable | KeyLookup::Absent) => {
-                    let message = "the key is too old to tell whether it was applied, or belongs to a deleted tenant of this name";
+                    let message = "the key is too old to tell whether it was applied";
                     return Err(report_failure(ErrorKind::KeyRefused, message));
                 }
             };

@@ -332,26 +332,31 @@ impl Executor {
             }
         }
         let (is_read_only, started_at) = (job.workload.intent == Intent::ReadOnly, Instant::now());
-        // The client of a timed key learns an unknown outcome from the key, so no read must settle it.
-        let may_commit = !name.get_key().is_some_and(|key| key.is_timed())
-            && (job.holds_write_lock()
-                || (!is_read_only && pipeline.grant.access == Access::ReadWrite));
-        let suspension =
-            OptionFuture::from(may_commit.then(|| Box::pin(owner.suspend_peer_reads())));
-        let writer_guard = match suspension.await.transpose() {
+        let may_commit =
+            job.holds_write_lock() || (!is_read_only && pipeline.grant.access == Access::ReadWrite);
+        let key_deadline_ms = name.get_key().and_then(|key| key.deadline_ms);
+        let restriction = OptionFuture::from(
+            may_commit.then(|| owner.restrict_peer_reads(&self.process.store, key_deadline_ms)),
+        );
+        let writer_guard = match restriction.await.transpose() {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             result => result?,
         };
         let is_in_stream = pipeline.baton.stream.is_some();
-        let forwarded_write = match lease.filter(|_| may_commit) {
-            Some(lease) => match owner
+        let forwarded_write = match (lease.filter(|_| may_commit), key_deadline_ms) {
+            (Some(lease), Some(deadline_ms)) => {
+                let timeout_ms = deadline_ms.saturating_sub(self.process.store.get_unix_time_ms());
+                let writes = &owner.get_sessions().writes;
+                Some(writes.register_timed_write(lease, Duration::from_millis(timeout_ms)))
+            }
+            (Some(lease), None) => match owner
                 .register_write(&self.peers, lease, is_in_stream, job.holds_write_lock())
                 .await
             {
                 None => return Ok(None),
                 registration => registration,
             },
-            None => None,
+            (None, _) => None,
         };
         if (pipeline.grant.deadline).is_some_and(|deadline| deadline <= Instant::now()) {
             return Err(report_missed_deadline().into());

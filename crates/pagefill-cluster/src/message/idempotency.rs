@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefill_format::{KeyId, KeyOrigin, RequestKey};
+use pagefill_format::{Epoch, KeyId, KeyOrigin, RequestKey};
 use pagefill_protocol::keys::{CopyKind, KeyCopy};
 use pagefill_sql::Access;
 use serde::{Deserialize, Serialize};
@@ -15,12 +15,19 @@ pub struct ClientAttempt {
     pub origin: KeyOrigin,
     /// A transaction that the request leaves open gets a heartbeat at least this often.
     pub heartbeat_timeout: Option<Duration>,
+    /// The store's time after which this copy does not begin to commit.
+    pub deadline_ms: Option<u64>,
+    /// The epoch of the lost stream whose transaction the request replays.
+    pub replayed_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IdempotencyKey {
     pub(crate) copy: KeyCopy,
     pub(crate) heartbeat_timeout: Option<Duration>,
+    /// The client reports no unknown outcome before it, so only a later read must settle the write.
+    pub(crate) deadline_ms: Option<u64>,
+    pub(crate) replayed_epoch: Option<Epoch>,
 }
 
 impl IdempotencyKey {
@@ -39,16 +46,15 @@ impl IdempotencyKey {
                 may_commit_anywhere: true,
             },
             heartbeat_timeout: attempt.and_then(|attempt| attempt.heartbeat_timeout),
+            deadline_ms: attempt.and_then(|attempt| attempt.deadline_ms),
+            replayed_epoch: attempt.and_then(|attempt| attempt.replayed_epoch),
         }
-    }
-
-    /// Returns whether the client learns an unknown outcome from the key, and never from a read.
-    pub(crate) fn is_timed(&self) -> bool {
-        self.copy.key.origin.is_some()
     }
 
     /// Returns whether a pipeline that only reads can ignore the key.
     pub(crate) fn allows_plain_read(&self) -> bool {
-        self.is_timed() && self.copy.kind != CopyKind::Settle
+        self.copy.key.origin.is_some()
+            && self.copy.kind != CopyKind::Settle
+            && self.replayed_epoch.is_none()
     }
 }

@@ -187,6 +187,8 @@ pub(crate) enum TenantRequest {
     },
     /// The client of the stream with this id is alive.
     Heartbeat(RequestId),
+    /// With the notice's `expires_at_ms`. A server that would ignore that cannot decode this.
+    ExpiringCommitNotice(CommitNotice, u64),
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);

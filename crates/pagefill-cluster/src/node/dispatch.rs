@@ -164,6 +164,11 @@ impl Node {
                     .record_commit_notice(notice);
                 Reply::Done
             }
+            TenantRequest::ExpiringCommitNotice(mut notice, expires_at_ms) => {
+                notice.expires_at_ms = Some(expires_at_ms);
+                (self.replication.get_driver(tenant)).record_commit_notice(notice);
+                Reply::Done
+            }
             TenantRequest::ProbeWrite => self.store_access.answer_write_probe(tenant).await,
             TenantRequest::ProbeLayerWrite => {
                 self.store_access.answer_layer_write_probe(tenant).await

@@ -303,6 +303,12 @@ impl GroupDriver {
             && state.readers.iter().any(|(_, reader)| !reader.is_closed())
     }
 
+    fn may_lack_commit(&self, state: &State, epoch: Epoch) -> bool {
+        self.replication.upgrade().is_none_or(|replication| {
+            (state.notices).may_lack_commit(epoch, replication.process.store.get_unix_time_ms())
+        })
+    }
+
     pub fn record_commit_notice(&self, notice: CommitNotice) {
         self.state.lock().notices.record_notice(notice);
     }
@@ -339,7 +345,7 @@ impl GroupDriver {
                     let txid = tail.durable_txid.max(last_txid.unwrap_or_default());
                     state.notices.record_announcement(*epoch, txid);
                 }
-                GroupRequest::Query { epoch, .. } if state.notices.may_lack_commit(*epoch) => {
+                GroupRequest::Query { epoch, .. } if self.may_lack_commit(&state, *epoch) => {
                     return GroupReply::Refused;
                 }
                 _ => {}
@@ -370,7 +376,7 @@ impl GroupDriver {
             // A successor's seal that waits for a commit is this read's only proof.
             let epoch = state.stored.0;
             let is_candidate = |owner: Arc<Owner>| epoch < owner.first_epoch;
-            if replica.get_owner().is_some_and(is_candidate) && state.notices.may_lack_commit(epoch)
+            if replica.get_owner().is_some_and(is_candidate) && self.may_lack_commit(&state, epoch)
             {
                 self.step(&mut state, Event::Flush, None);
             }

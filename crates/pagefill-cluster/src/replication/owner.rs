@@ -43,6 +43,8 @@ pub(crate) struct Owner {
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
     pub notices: watch::Sender<NoticeSender>,
+    /// The store's time by which the last timed write lets notices expire.
+    pub notice_expiry_ms: std::sync::atomic::AtomicU64,
     pub standby_feed: StandbyFeed,
     pub group_check_due: Notify,
     pub compactor: Arc<Compactor>,
@@ -76,6 +78,7 @@ impl Replication {
             is_predecessor_fenced: Default::default(),
             commit_due: Default::default(),
             notices: Default::default(),
+            notice_expiry_ms: Default::default(),
             standby_feed: Default::default(),
             group_check_due: Default::default(),
             compactor: Compactor::new(

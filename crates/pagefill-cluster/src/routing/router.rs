@@ -139,7 +139,9 @@ impl Router {
                 .with_message("the request's deadline passed before its server answered")),
             false => Err(report_missed_deadline()),
         });
-        if (result.as_ref()).is_err_and(|error| error.kind == ErrorKind::KeyRefused) {
+        if (result.as_ref()).is_err_and(|error| {
+            matches!(error.kind, ErrorKind::KeyRefused | ErrorKind::KeyObsolete)
+        }) {
             // The client's next key takes its position from the route.
             _ = self.request_owner(tenant, None, false).await;
         }
@@ -150,8 +152,8 @@ impl Router {
             let is_query = intent == Intent::ReadOnly && !parsed.may_commit().await;
             match is_query {
                 true => error.kind = ErrorKind::Unavailable,
-                // No read settles the write, and the client's next copy need not wait.
-                false if key.is_some_and(|key| key.is_timed()) => {}
+                // No read settles the write before its deadline, so the client's next copy need not wait.
+                false if key.is_some_and(|key| key.deadline_ms.is_some()) => {}
                 false => grantor.wait_for_expiry().await,
             }
         }

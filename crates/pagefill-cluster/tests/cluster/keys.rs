@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use pagefill_cluster::{
     CopyKind::{First, Repeat, Settle},
     ErrorKind, Operation,
 };
-use pagefill_format::Durability;
+use pagefill_format::{ArchivedKey, Durability, KeyArchive, envelope::Envelope};
+use pagefill_storage::RestoreTarget;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     crashes::{Cluster, SETTLING_TIME},
     keyed::KeyedRequest,
+    streams::Stream,
 };
 
 const LEVELS: [Durability; 2] = [Durability::Bucket, Durability::Replicated];
@@ -41,11 +43,21 @@ async fn replace_servers(cluster: &mut Cluster) {
     }
 }
 
-async fn count_archives(cluster: &Cluster) -> usize {
+async fn list_archives(cluster: &Cluster) -> Vec<Path> {
     let objects: Vec<_> = cluster.network.bucket.list(None).collect().await;
     let keys = objects.into_iter().map(|object| object.unwrap().location);
     keys.filter(|key| key.as_ref().contains("/app/keys/"))
-        .count()
+        .collect()
+}
+
+async fn read_archived_keys(cluster: &Cluster) -> Vec<ArchivedKey> {
+    let mut keys = Vec::new();
+    for path in list_archives(cluster).await {
+        let object = cluster.network.bucket.get(&path).await.unwrap();
+        let archive = KeyArchive::decode(&object.bytes().await.unwrap()).unwrap();
+        keys.extend(archive.decode_keys().unwrap());
+    }
+    keys
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,36 +128,90 @@ async fn opaque_key_outlasts_a_busy_tenant_and_all_servers_and_then_expires() {
         3 + EVICTING_ROW_COUNT as u64
     );
     run_operation(&cluster, 0, Operation::Gc).await;
-    assert_ne!(count_archives(&cluster).await, 0);
+    assert_ne!(list_archives(&cluster).await.len(), 0);
     sleep(Duration::from_secs(500)).await;
     run_operation(&cluster, 0, Operation::Gc).await;
-    assert_eq!(count_archives(&cluster).await, 0);
+    assert_eq!(list_archives(&cluster).await.len(), 0);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Discontinuity {
+    Recreation,
+    Purge,
+    Undeletion,
+    Restore,
 }
 
 #[tokio::test(start_paused = true)]
-async fn keys_belong_to_one_tenant_of_a_name() {
+async fn key_from_before_a_deletion_or_restore_has_an_unknown_outcome_and_never_runs() {
+    use Discontinuity::*;
+    for discontinuity in [Recreation, Purge, Undeletion, Restore] {
+        let cluster = Cluster::start(3, Durability::Bucket).await;
+        let (tenants, tenant) = (&cluster.get_node(0).tenants, &cluster.tenant);
+        let empty_txid = cluster.get_status(0).await.txid;
+        sleep(SETTLING_TIME).await;
+        let archived = KeyedRequest::new_opaque(INSERT);
+        archived.send(&cluster, 0, First).await.unwrap();
+        run_operation(&cluster, 0, Operation::Compact).await;
+        let (opaque, timed) = (
+            KeyedRequest::new_opaque(INSERT),
+            KeyedRequest::new_timed(&cluster, 0, INSERT),
+        );
+        for request in [&opaque, &timed] {
+            request.send(&cluster, 0, First).await.unwrap();
+        }
+        // It changes nothing, so the tenant's timestamp precedes it.
+        sleep(SETTLING_TIME).await;
+        let mut unpositioned = KeyedRequest::new_timed(&cluster, 0, "DELETE FROM item WHERE 0");
+        unpositioned.origin.as_mut().unwrap().position = None;
+        unpositioned.send(&cluster, 0, Repeat).await.unwrap();
+        if discontinuity == Restore {
+            let target = RestoreTarget::Txid(empty_txid);
+            tenants.restore_tenant(tenant, target).await.unwrap();
+        } else {
+            tenants.delete_tenant(tenant).await.unwrap();
+        }
+        if discontinuity == Purge {
+            tenants.purge_tenant(tenant).await.unwrap();
+        }
+        match discontinuity {
+            Recreation | Purge => cluster.create_tenant(Durability::Bucket).await,
+            Undeletion => _ = tenants.undelete_tenant(tenant, None).await.unwrap(),
+            Restore => {}
+        }
+        for (index, request) in [archived, opaque, timed, unpositioned].iter().enumerate() {
+            let result = request.send(&cluster, 1, Repeat).await;
+            assert!(
+                matches!(result, Err(ErrorKind::KeyObsolete | ErrorKind::KeyRefused)),
+                "{discontinuity:?}, request {index}: {result:?}"
+            );
+        }
+        let row_count = if discontinuity == Undeletion { 3 } else { 0 };
+        assert_eq!(cluster.count_rows(0).await.unwrap(), row_count);
+        for request in [
+            KeyedRequest::new_opaque(INSERT),
+            KeyedRequest::new_timed(&cluster, 1, INSERT),
+        ] {
+            let response = request.send(&cluster, 1, First).await.unwrap();
+            assert_eq!(request.send(&cluster, 2, Repeat).await, Ok(response));
+        }
+        assert_eq!(cluster.count_rows(0).await.unwrap(), row_count + 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_erases_the_responses_of_keys_and_a_later_sweep_deletes_the_keys() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
-    let (opaque, timed) = (
-        KeyedRequest::new_opaque(INSERT),
-        KeyedRequest::new_timed(&cluster, 0, INSERT),
-    );
-    let old_response = opaque.send(&cluster, 0, First).await.unwrap();
+    let (tenants, tenant) = (&cluster.get_node(0).tenants, &cluster.tenant);
+    let request = KeyedRequest::new_opaque(INSERT);
+    request.send(&cluster, 0, First).await.unwrap();
     run_operation(&cluster, 0, Operation::Compact).await;
-    assert_eq!(count_archives(&cluster).await, 1);
-    (cluster
-        .get_node(0)
-        .tenants
-        .delete_tenant(&cluster.tenant)
-        .await)
-        .unwrap();
-    assert_eq!(count_archives(&cluster).await, 0);
-    cluster.create_tenant(Durability::Bucket).await;
-    assert_eq!(
-        timed.send(&cluster, 0, First).await,
-        Err(ErrorKind::KeyRefused)
-    );
-    assert_ne!(opaque.send(&cluster, 0, First).await.unwrap(), old_response);
-    assert_eq!(cluster.count_rows(0).await.unwrap(), 1);
+    assert!(read_archived_keys(&cluster).await[0].response.is_some());
+    tenants.delete_tenant(tenant).await.unwrap();
+    tenants.purge_tenant(tenant).await.unwrap();
+    assert_eq!(read_archived_keys(&cluster).await[0].response, None);
+    sleep(Duration::from_secs(1500)).await;
+    assert_eq!(read_archived_keys(&cluster).await, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -275,13 +341,57 @@ async fn settlement_releases_the_write_lock_and_fences_a_late_commit() {
 async fn peers_confirm_reads_while_the_owner_runs_timed_writes() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
     let [owner, standby, _] = cluster.get_group(0).await;
-    let request = KeyedRequest::new_timed(&cluster, owner, "DELETE FROM item WHERE body = 0");
-    cluster.insert_rows(owner, 1).await;
-    sleep(SETTLING_TIME).await;
-    request.send(&cluster, owner, First).await.unwrap();
+    // The first one withdraws the notice that never expires.
+    for sql in [INSERT, "DELETE FROM item WHERE body = 0"] {
+        sleep(SETTLING_TIME).await;
+        let request = KeyedRequest::new_timed(&cluster, owner, sql);
+        request.send(&cluster, owner, First).await.unwrap();
+    }
     cluster.crash_servers(&[owner]);
     let started_at = Instant::now();
     assert_eq!(cluster.count_rows(standby).await.unwrap(), 1);
     // A takeover takes 45 ms.
     assert!(started_at.elapsed() < Duration::from_millis(30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_confirm_reads_long_after_a_timed_write() {
+    for idle_seconds in [20, 29, 100] {
+        let cluster = Cluster::start(3, Durability::Bucket).await;
+        let [owner, standby, _] = cluster.get_group(0).await;
+        let request = KeyedRequest::new_timed(&cluster, owner, INSERT);
+        request.send(&cluster, owner, First).await.unwrap();
+        sleep(Duration::from_secs(idle_seconds)).await;
+        cluster.crash_servers(&[owner]);
+        let started_at = Instant::now();
+        assert_eq!(cluster.count_rows(standby).await.unwrap(), 1);
+        assert!(
+            started_at.elapsed() < Duration::from_millis(30),
+            "{idle_seconds}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn timed_write_does_not_commit_after_its_deadline() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, _] = cluster.get_group(0).await;
+    let create_request = || {
+        let mut request = KeyedRequest::new_timed(&cluster, owner, INSERT);
+        request.deadline_ms = request.origin.map(|origin| origin.time_ms + 1000);
+        request
+    };
+    let (waiting_request, late_request) = (create_request(), create_request());
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let release_lock = async {
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.count_rows(standby).await.unwrap(), 0);
+        stream.execute(&["ROLLBACK"]).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(waiting_request.send(&cluster, standby, First), release_lock);
+    assert_eq!(result, Err(ErrorKind::KeyRefused));
+    let result = late_request.send(&cluster, standby, First).await;
+    assert_eq!(result, Err(ErrorKind::KeyRefused));
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), 0);
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{KeyId, MAX_KEY_TIME_LEAD_MS, RequestKey, compress_bytes};
 use crate::{
-    FormatError, LogRecord, LogState, Position, RequestId, Txid,
+    Epoch, FormatError, LogRecord, LogState, Position, RequestId, Txid,
     envelope::{Envelope, serialize_value},
     log::MAX_IDEMPOTENCY_RECORD_COUNT,
 };
@@ -134,6 +134,9 @@ pub enum KeyLookup {
     Absent,
     /// The key is timed, and may have a record that is no longer known.
     Undecidable,
+    /// The key or its record belongs to a deleted tenant of the name, or to the time before a
+    /// restore in place. It never runs again, and its write may be gone.
+    Obsolete,
     /// The key is opaque, and only the archives can tell.
     NeedsArchives,
 }
@@ -158,6 +161,25 @@ impl LogState {
         self.idempotency_floor_txid > Txid::ZERO
             || self.idempotency_records.len() >= MAX_IDEMPOTENCY_RECORD_COUNT
     }
+
+    /// Returns whether the name may have had an earlier tenant, whose records the state lacks.
+    fn has_predecessor(&self) -> bool {
+        self.first_epoch > Epoch::ZERO
+    }
+
+    /// Returns whether the tenant was created, undeleted or restored in place after `epoch`.
+    pub fn has_discontinuity_after(&self, epoch: Epoch) -> bool {
+        // A restore ends an epoch, at the txid before `restored_txid`.
+        let is_restored = || {
+            (self
+                .history
+                .iter()
+                .rfind(|end| end.seal_position.epoch <= epoch))
+            .is_none_or(|end| end.mark.txid < self.restored_txid)
+        };
+        epoch < self.first_epoch
+            || (self.restored_txid > Txid::ZERO && epoch < self.position.epoch && is_restored())
+    }
 }
 
 impl KeyHistory {
@@ -165,7 +187,10 @@ impl KeyHistory {
     pub fn skip_records(&mut self, state: &LogState, now_ms: u64) {
         // The state's timestamp omits commits without pages. Those after its txid are among its
         // records, unless they are so many that some were evicted.
-        let timestamp_ms = match state.idempotency_floor_txid < state.txid {
+        // Until its first commit, an undeleted tenant has a timestamp from before its deletion.
+        let may_be_undeleted = state.has_predecessor()
+            && (state.idempotency_records.front()).is_none_or(|(_, txid)| *txid == state.txid);
+        let timestamp_ms = match state.idempotency_floor_txid < state.txid && !may_be_undeleted {
             true => state.timestamp_ms,
             false => state.timestamp_ms.max(now_ms),
         };
@@ -261,9 +286,12 @@ impl KeyHistory {
     pub fn look_up_key(&self, key: &RequestKey, state: &LogState) -> KeyLookup {
         let position = key.origin.and_then(|origin| origin.position);
         if position.is_some_and(|(epoch, _)| epoch < state.first_epoch) {
-            return KeyLookup::Undecidable;
+            return KeyLookup::Obsolete;
         }
         if let Some(found) = self.find_key(key.id.name) {
+            if state.has_discontinuity_after(found.position.epoch) {
+                return KeyLookup::Obsolete;
+            }
             return KeyLookup::Found {
                 content: found.id.content,
                 response: found.response.clone(),
@@ -271,16 +299,19 @@ impl KeyHistory {
             };
         }
         let is_after_floor = (key.origin).is_some_and(|origin| origin.time_ms > self.floor_time_ms);
-        let content = (state.idempotency_records.iter())
-            .map(|(request_id, _)| request_id)
-            .chain(&self.skipped_ids)
-            .map(|request_id| KeyId::from(*request_id))
-            .find_map(|id| (id.name == key.id.name).then_some(id.content));
+        let record = (state.idempotency_records.iter().copied())
+            .chain(self.skipped_ids.iter().map(|id| (*id, state.txid)))
+            .map(|(request_id, txid)| (KeyId::from(request_id), txid))
+            .find_map(|(id, txid)| (id.name == key.id.name).then_some((id.content, txid)));
         let needs_archives = key.origin.is_none() && self.gap.is_some();
-        match content {
-            None if is_after_floor || !state.has_evicted_records() => KeyLookup::Absent,
+        // Only a position proves that no copy was sent to a deleted tenant of the name.
+        let may_lack_record =
+            state.has_evicted_records() || (state.has_predecessor() && position.is_none());
+        match record {
+            None if is_after_floor || !may_lack_record => KeyLookup::Absent,
+            Some((_, txid)) if txid < state.restored_txid => KeyLookup::Obsolete,
             _ if needs_archives => KeyLookup::NeedsArchives,
-            Some(content) => KeyLookup::Found {
+            Some((content, _)) => KeyLookup::Found {
                 content,
                 response: None,
                 position: None,

@@ -29,7 +29,8 @@ pub enum IdempotencyLookup {
     /// Holds the response if it is still known.
     Applied(Option<Bytes>),
     NotApplied,
-    /// Idempotency records no longer reach back to the first attempt.
+    /// Idempotency records no longer reach back to the first attempt, or a restore in place may
+    /// have undone its commit.
     Unknown,
 }
 
@@ -69,7 +70,10 @@ impl LogHead {
             .any(|(id, _)| *id == request_id)
             || recent.has_idempotency_record(request_id, min_txid)
         {
-            IdempotencyLookup::Applied(recent.find_response(request_id))
+            match state.restored_txid > min_txid {
+                true => IdempotencyLookup::Unknown,
+                false => IdempotencyLookup::Applied(recent.find_response(request_id)),
+            }
         } else if state.idempotency_floor_txid <= min_txid
             || recent.is_complete(min_txid, state.position)
         {

@@ -2,7 +2,8 @@
 //! tail, and reads the responses that have left memory.
 //!
 //! An archive is stored before the manifest whose floor passes its records. So a listing that
-//! follows the read of a manifest has every key before that manifest's floor.
+//! follows the read of a manifest has every key before that manifest's floor. Archives outlast their
+//! tenant until they expire, so that no later tenant of the name runs their keys.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -50,18 +51,55 @@ impl TenantBucket {
             > OPAQUE_KEY_RETENTION_MS
     }
 
-    /// Returns the object keys of the archives that have expired, or whose tenant `manifest` shows to be deleted.
-    pub(crate) async fn list_released_key_archives(
+    /// Returns the object keys of the archives that have expired.
+    pub(crate) async fn list_expired_key_archives(&self) -> Result<Vec<String>, StorageError> {
+        let archives = self.list_key_archives(Priority::Maintenance).await?;
+        let expired = (archives.into_iter()).filter(|archive| self.has_expired(archive));
+        Ok(expired.map(|archive| archive.object_key).collect())
+    }
+
+    /// Removes the responses, which hold rows, from the archives of the tenants that `manifest`
+    /// shows to be deleted. Returns whether any such archive exists.
+    pub(crate) async fn erase_archived_responses(
         &self,
         manifest: &Manifest,
-    ) -> Result<Vec<String>, StorageError> {
-        let is_released = |archive: &ArchiveName| match manifest.lifecycle {
+    ) -> Result<bool, StorageError> {
+        let mut archives = self.list_key_archives(Priority::Maintenance).await?;
+        archives.retain(|archive| match manifest.lifecycle {
             TenantLifecycle::Deleted => archive.position < manifest.state.position,
-            _ => archive.position.epoch < manifest.state.first_epoch || self.has_expired(archive),
+            _ => archive.position.epoch < manifest.state.first_epoch,
+        });
+        let has_archive = !archives.is_empty();
+        let erase_responses = |name: ArchiveName| async move {
+            let object_key = name.object_key.clone();
+            let mut keys = match self.read_key_archive(name).await {
+                Err(StorageError::Corrupt { .. }) => {
+                    return Ok(self
+                        .store
+                        .delete(&[object_key], Priority::Maintenance)
+                        .await?);
+                }
+                keys => keys?,
+            };
+            if keys.iter().all(|key| key.response.is_none()) {
+                return Ok(());
+            }
+            keys.iter_mut().for_each(|key| key.response = None);
+            self.write_key_archive(&object_key, keys).await
         };
-        let archives = self.list_key_archives(Priority::Maintenance).await?;
-        let released = archives.into_iter().filter(is_released);
-        Ok(released.map(|archive| archive.object_key).collect())
+        (stream::iter(archives).map(Ok))
+            .try_for_each_concurrent(READ_CONCURRENCY, erase_responses)
+            .await?;
+        Ok(has_archive)
+    }
+
+    async fn write_key_archive(
+        &self,
+        object_key: &str,
+        keys: Vec<ArchivedKey>,
+    ) -> Result<(), StorageError> {
+        let bytes = run_blocking(move || KeyArchive::new(&keys).encode()).await;
+        Ok(self.store.put(object_key, bytes, Priority::Commit).await?)
     }
 
     /// An archive that has expired since its listing has no keys.
@@ -80,22 +118,24 @@ impl Log {
     pub async fn archive_keys(&self, end: Position) -> Result<(), StorageError> {
         let keys = {
             let head = self.lock_head();
-            (head.keys).list_opaque_keys(head.manifest.state.position, end)
+            let mut keys = (head.keys).list_opaque_keys(head.manifest.state.position, end);
+            // This archive may arrive after a purge.
+            if head.state.is_deleted {
+                keys.iter_mut().for_each(|key| key.response = None);
+            }
+            keys
         };
         let Some(last) = keys.last() else {
             return Ok(());
         };
         let name = format!("keys/{}.{}", last.position, last.applied_at_ms);
-        let bytes = run_blocking(move || KeyArchive::new(&keys).encode()).await;
         let object_key = self.bucket.format_key(name);
-        Ok((self.bucket.store.put(&object_key, bytes, Priority::Commit)).await?)
+        self.bucket.write_key_archive(&object_key, keys).await
     }
 
     async fn list_retained_key_archives(&self) -> Result<Vec<ArchiveName>, StorageError> {
-        let first_epoch = self.lock_head().state.first_epoch;
         let mut archives = self.bucket.list_key_archives(Priority::Commit).await?;
-        archives
-            .retain(|name| name.position.epoch >= first_epoch && !self.bucket.has_expired(name));
+        archives.retain(|name| !self.bucket.has_expired(name));
         Ok(archives)
     }
 

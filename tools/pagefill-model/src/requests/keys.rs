@@ -1,13 +1,14 @@
 //! One request with an idempotency key, whose copies reach two successive owners in any order.
 //!
 //! The owners run the product's `KeyTable` and `KeyHistory`. The log state keeps one idempotency
-//! record instead of 2,048, and each run either commits or ends without a change.
+//! record instead of 2,048, and each run either commits or ends without a change. The second owner
+//! may have a new tenant of the name, or one that was restored in place.
 
 use bytes::Bytes;
 use pagefill_format::{
-    ArchivedKey, Commit, Epoch, IdempotencyRecord, KeyHistory, KeyId, KeyLookup, KeyOrigin,
-    KeyOutcome, KeyQueue, LogRecord, LogState, OPAQUE_KEY_RETENTION_MS, Position, RequestId,
-    RequestKey, Txid,
+    ArchivedKey, Commit, Epoch, EpochEnd, HistoryMark, IdempotencyRecord, KeyHistory, KeyId,
+    KeyLookup, KeyOrigin, KeyOutcome, KeyQueue, LogRecord, LogState, OPAQUE_KEY_RETENTION_MS,
+    Position, RequestId, RequestKey, Txid,
 };
 use pagefill_protocol::keys::{CopyKind, Decision, KeyCopy, KeyTable, Submission};
 
@@ -40,6 +41,18 @@ pub enum KeyBug {
     UnrecordedRepeat,
     /// The client accepts the first copy's response after it has sent another
     FinalFirstResponse,
+    /// A new tenant does not know that its name had another
+    IgnoredPredecessor,
+    /// A deletion stores no archive
+    UnarchivedDeletion,
+    /// A record from before a restore counts as any other
+    IgnoredRestore,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Discontinuity {
+    Recreation,
+    Restore,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -75,6 +88,10 @@ pub struct KeyScenario {
     /// Each record, and whether it has a transaction.
     log: Vec<(RequestId, Option<Bytes>, bool)>,
     archive: Vec<ArchivedKey>,
+    /// What has ended the first epoch, and after how many records.
+    discontinuity: Option<(Discontinuity, usize)>,
+    /// The second owner has reported a commit from before the discontinuity.
+    has_obsolete_success: bool,
     other_commit_count: usize,
     /// What the client has reported to its application.
     final_outcome: Option<KeyOutcome>,
@@ -99,10 +116,7 @@ pub enum KeyStep {
     TakeOver {
         has_history: bool,
     },
-}
-
-fn to_position(record_count: usize) -> Position {
-    Position::default().add_slots(record_count as u64)
+    Discontinue(Discontinuity),
 }
 
 impl KeyScenario {
@@ -124,6 +138,8 @@ impl KeyScenario {
                 owners: vec![Owner::default()],
                 log: Vec::new(),
                 archive: Vec::new(),
+                discontinuity: None,
+                has_obsolete_success: false,
                 other_commit_count: 0,
                 final_outcome: None,
             }
@@ -146,14 +162,22 @@ impl KeyScenario {
         }
     }
 
-    fn get_log_state(&self, record_count: usize) -> LogState {
+    fn get_log_state(&self, owner_index: usize) -> LogState {
+        let record_count = self.owners[owner_index].record_count;
         let mut state = LogState {
-            position: to_position(record_count),
             txid: Txid::FIRST,
             timestamp_ms: CREATION_TIME_MS,
             ..LogState::default()
         };
-        for (request_id, _, has_changes) in &self.log[..record_count] {
+        let discontinuity = self.discontinuity.filter(|_| owner_index > 0);
+        for index in 0..=record_count {
+            if let Some((kind, _)) = discontinuity.filter(|(_, start)| *start == index) {
+                self.apply_discontinuity(&mut state, kind);
+            }
+            let Some((request_id, _, has_changes)) = self.log[..record_count].get(index) else {
+                break;
+            };
+            state.position = state.position.add_slots(1);
             if *has_changes {
                 (state.txid, state.timestamp_ms) = (state.txid.next(), KEY_TIME_MS);
             }
@@ -165,8 +189,35 @@ impl KeyScenario {
         state
     }
 
+    fn apply_discontinuity(&self, state: &mut LogState, kind: Discontinuity) {
+        let mark = HistoryMark {
+            epoch_nonce: 0,
+            txid: state.txid,
+        };
+        state.history.push_back(EpochEnd {
+            seal_position: state.position,
+            mark,
+        });
+        (state.position, state.timestamp_ms) = (state.position.get_next_epoch(), KEY_TIME_MS);
+        match kind {
+            Discontinuity::Recreation => {
+                (state.txid, state.idempotency_floor_txid) = (Txid::FIRST, Txid::ZERO);
+                state.idempotency_records.clear();
+                if !self.has_bug(KeyBug::IgnoredPredecessor) {
+                    state.first_epoch = state.position.epoch;
+                }
+            }
+            Discontinuity::Restore => {
+                state.txid = state.txid.next();
+                if !self.has_bug(KeyBug::IgnoredRestore) {
+                    state.restored_txid = state.txid;
+                }
+            }
+        }
+    }
+
     fn append_record(&mut self, record: IdempotencyRecord, has_changes: bool) {
-        let position = to_position(self.log.len());
+        let position = self.get_log_state(self.owners.len() - 1).position;
         (self.log).push((record.request_id, record.response.clone(), has_changes));
         let commit = LogRecord::Commit(Commit {
             idempotency_records: vec![record],
@@ -178,11 +229,10 @@ impl KeyScenario {
     }
 
     fn submit_outcome(&mut self, copy_index: usize, owner_index: usize, outcome: KeyOutcome) {
-        let owner = &self.owners[owner_index];
         let has_changes = outcome == COMMITTED;
         let submission = Submission {
             record: self.key.create_record(&outcome),
-            txid: self.get_log_state(owner.record_count).txid + u64::from(has_changes),
+            txid: self.get_log_state(owner_index).txid + u64::from(has_changes),
             has_changes,
         };
         let has_lock = !self.has_bug(KeyBug::RunWithoutLock);
@@ -223,7 +273,7 @@ impl KeyScenario {
 
     fn deliver_copy(&mut self, copy_index: usize, owner_index: usize) {
         let (copy, bug) = (self.get_copy(copy_index), self.bug);
-        let state = self.get_log_state(self.owners[owner_index].record_count);
+        let state = self.get_log_state(owner_index);
         let Owner { table, history, .. } = &mut self.owners[owner_index];
         table.remove_expired_entries(Default::default(), |name, txid| {
             state.txid > txid || history.has_key(name) || bug == Some(KeyBug::ForgottenSubmission)
@@ -251,7 +301,14 @@ impl KeyScenario {
             Decision::Logged(KeyLookup::Found {
                 response: Some(response),
                 ..
-            }) => self.answer_copy(copy_index, decode(&response)),
+            }) => {
+                let start = self.discontinuity.map_or(0, |(_, start)| start);
+                self.has_obsolete_success |= owner_index > 0
+                    && self.log[..start]
+                        .iter()
+                        .any(|(id, ..)| *id == KEY_ID.into());
+                self.answer_copy(copy_index, decode(&response))
+            }
             Decision::Logged(KeyLookup::NeedsArchives) => {
                 let (mut keys, gap_end) = (KeyQueue::default(), history.get_gap_end());
                 keys.add_archive(self.archive.clone());
@@ -263,9 +320,16 @@ impl KeyScenario {
 
     fn take_over(&mut self, has_history: bool) {
         let (mut history, record_count) = (self.owners[0].history.clone(), self.log.len());
+        self.owners.push(Owner {
+            record_count,
+            ..Owner::default()
+        });
         if !has_history {
-            let state = self.get_log_state(record_count);
-            if !self.has_bug(KeyBug::MissingArchive) {
+            let state = self.get_log_state(1);
+            let is_deletion = matches!(self.discontinuity, Some((Discontinuity::Recreation, _)));
+            if !(self.has_bug(KeyBug::MissingArchive)
+                || is_deletion && self.has_bug(KeyBug::UnarchivedDeletion))
+            {
                 self.archive = history.list_opaque_keys(Position::default(), state.position);
             }
             history = KeyHistory::default();
@@ -273,11 +337,7 @@ impl KeyScenario {
                 history.skip_records(&state, KEY_TIME_MS);
             }
         }
-        self.owners.push(Owner {
-            history,
-            record_count,
-            ..Owner::default()
-        });
+        self.owners[1].history = history;
     }
 
     fn check_promises(&self) -> Result<(), &'static str> {
@@ -289,6 +349,7 @@ impl KeyScenario {
             &self.final_outcome,
         ) {
             (2.., _) => Err("the request was applied twice"),
+            _ if self.has_obsolete_success => Err("a response has outlasted its tenant's state"),
             (0, Some(outcome)) if *outcome == COMMITTED => Err("an acknowledged write is lost"),
             (1, Some(outcome)) if *outcome != COMMITTED => {
                 Err("the request was applied, and its client was told otherwise")
@@ -343,6 +404,9 @@ impl Scenario for KeyScenario {
         steps.extend(self.key.origin.map(|_| KeyStep::ExpireKeys));
         if last_index == 0 {
             steps.extend([true, false].map(|has_history| KeyStep::TakeOver { has_history }));
+            steps.extend(
+                [Discontinuity::Recreation, Discontinuity::Restore].map(KeyStep::Discontinue),
+            );
         }
         steps
     }
@@ -400,6 +464,10 @@ impl Scenario for KeyScenario {
                 (self.owners[last_index].history).remove_expired_keys(Position::default(), now_ms);
             }
             KeyStep::TakeOver { has_history } => self.take_over(has_history),
+            KeyStep::Discontinue(kind) => {
+                self.discontinuity = Some((kind, self.log.len()));
+                self.take_over(false)
+            }
         }
         self.check_promises()
     }

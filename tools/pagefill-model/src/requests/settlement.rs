@@ -1,4 +1,4 @@
-//! One forwarded write without a key, and the reads that begin after its client has lost it.
+//! One forwarded write, with or without a key's deadline, and the reads that begin after its client has lost it.
 //!
 //! The owner runs the product's `Lease`, `WriteTable` and `NoticeSender`, and its peers
 //! `NoticeReceiver`. Messages arrive in any order, and any router may be taken for silent.
@@ -16,6 +16,7 @@ use super::Scenario;
 
 const EPOCH: Epoch = Epoch::ZERO;
 const MAX_TIME: u64 = 2;
+const KEY_DEADLINE: u64 = 1;
 const MAX_PING_COUNT: usize = 2;
 const MAX_NOTICE_COUNT: usize = 3;
 
@@ -39,6 +40,16 @@ pub enum SettlementBug {
     NoticeWithoutTxid,
     /// The owner allows reads while a write runs
     NoticeDuringWrite,
+    /// A timed write runs under a notice that outlasts its deadline
+    LongNotice,
+    /// A notice is extended beyond the deadline of a running write
+    ExtendedNotice,
+    /// A peer ignores the expiry of a notice
+    IgnoredExpiry,
+    /// A timed write commits after its deadline
+    IgnoredDeadline,
+    /// A client reports an unknown outcome before its key's deadline
+    ReportBeforeDeadline,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +76,8 @@ enum ReadState {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SettlementScenario {
     bug: Option<SettlementBug>,
+    /// Whether the write has `KEY_DEADLINE`. Its client then loses it only after that.
+    is_timed: bool,
     time: u64,
     /// The router has died, or has reported an unknown outcome. Only then do reads begin.
     is_write_lost: bool,
@@ -105,17 +118,19 @@ pub enum SettlementStep {
         index: usize,
         is_router_silent: bool,
     },
-    AllowReads,
+    /// With the notice's expiry.
+    AllowReads(Option<u64>),
     ForbidReads,
     DeliverNotice(usize, CommitNotice),
     Announce(usize),
 }
 
 impl SettlementScenario {
-    /// Returns the first states: the peers confirm reads, or they do not.
+    /// Returns the first states: the write has a deadline, or it has none.
     pub fn list_first_states(bug: Option<SettlementBug>) -> Vec<Self> {
         let mut state = Self {
             bug,
+            is_timed: false,
             time: 0,
             is_write_lost: false,
             is_router_alive: true,
@@ -134,15 +149,45 @@ impl SettlementScenario {
             peers: Default::default(),
         };
         state.sender.record_fence(EPOCH);
-        vec![state]
+        let timed_state = Self {
+            is_timed: true,
+            ..state.clone()
+        };
+        vec![state, timed_state]
     }
 
     fn has_bug(&self, bug: SettlementBug) -> bool {
         self.bug == Some(bug)
     }
 
-    fn is_lease_valid(&self) -> bool {
-        self.lease.get_deadline() > Duration::from_secs(self.time)
+    /// Returns whether the owner believes that the write's client may be waiting.
+    fn is_awaited(&self) -> bool {
+        match self.is_timed {
+            true => self.time < KEY_DEADLINE || self.has_bug(SettlementBug::IgnoredDeadline),
+            false => self.lease.get_deadline() > Duration::from_secs(self.time),
+        }
+    }
+
+    fn may_confirm_read(&self, peer_index: usize) -> bool {
+        let is_ignored = self.has_bug(SettlementBug::IgnoredExpiry);
+        let time = if is_ignored { 0 } else { self.time };
+        !self.peers[peer_index].0.may_lack_commit(EPOCH, time)
+    }
+
+    /// Returns the deadline that the `NoticeSender` gets.
+    fn get_announced_deadline(&self) -> u64 {
+        KEY_DEADLINE + u64::from(self.has_bug(SettlementBug::LongNotice))
+    }
+
+    /// Returns the timed write's state if it may run.
+    fn admit_timed_write(&mut self) -> Option<WriteState> {
+        let deadline = self.get_announced_deadline();
+        self.sender.add_timed_writer(deadline).then(|| {
+            if self.has_bug(SettlementBug::ExtendedNotice) {
+                self.sender.remove_timed_writer(deadline);
+            }
+            WriteState::Registered(self.table.register_write(false))
+        })
     }
 
     fn get_write_id(&self) -> Option<Ticket> {
@@ -159,7 +204,9 @@ impl SettlementScenario {
 
     fn end_write(&mut self, id: Ticket, state: WriteState) -> WriteState {
         self.table.end_write(id);
-        if !self.has_bug(SettlementBug::NoticeDuringWrite) {
+        if self.is_timed && !self.has_bug(SettlementBug::ExtendedNotice) {
+            (self.sender).remove_timed_writer(self.get_announced_deadline());
+        } else if !self.is_timed && !self.has_bug(SettlementBug::NoticeDuringWrite) {
             self.sender.remove_writer();
         }
         state
@@ -167,6 +214,19 @@ impl SettlementScenario {
 
     fn advance_write(&mut self) {
         self.write = match self.write {
+            WriteState::InTransit if self.is_timed => {
+                self.admit_timed_write().unwrap_or_else(|| {
+                    self.sender.add_writer();
+                    WriteState::AwaitingNotice
+                })
+            }
+            WriteState::AwaitingNotice if self.is_timed => match self.admit_timed_write() {
+                Some(state) => {
+                    self.sender.remove_writer();
+                    state
+                }
+                None => WriteState::AwaitingNotice,
+            },
             WriteState::InTransit => {
                 let arrival = Arrival {
                     sender: 1,
@@ -186,7 +246,7 @@ impl SettlementScenario {
                 WriteState::Registered(self.table.register_write(is_forwarded))
             }
             WriteState::Registered(id) => {
-                let is_valid = self.is_lease_valid() || self.has_bug(SettlementBug::IgnoredLease);
+                let is_valid = self.is_awaited() || self.has_bug(SettlementBug::IgnoredLease);
                 match self.table.begin_commit(id, is_valid) {
                     true => WriteState::Committing(id),
                     false => self.end_write(id, WriteState::Refused),
@@ -205,7 +265,7 @@ impl SettlementScenario {
         };
         let (id, is_valid) = (
             self.table.iter_unsettled_writes(ticket).next(),
-            self.is_lease_valid(),
+            self.is_awaited(),
         );
         is_skipped
             || id.is_none_or(|id| {
@@ -220,7 +280,7 @@ impl SettlementScenario {
             ReadState::OnOwner(ticket) if self.settle_writes(ticket, is_router_silent) => {
                 self.write == WriteState::Submitted
             }
-            ReadState::OnPeers { has_write } if !self.peers[1].0.may_lack_commit(EPOCH) => {
+            ReadState::OnPeers { has_write } if self.may_confirm_read(1) => {
                 has_write || self.peers[1].1
             }
             _ => return,
@@ -236,19 +296,35 @@ impl Scenario for SettlementScenario {
     fn list_steps(&self) -> Vec<SettlementStep> {
         use SettlementStep::*;
         let is_waiting = !self.is_write_lost;
-        let has_expired =
-            self.time >= self.granted_deadline || self.has_bug(SettlementBug::EarlyReport);
-        let may_ping = self.ping_count < MAX_PING_COUNT && self.get_write_id().is_some();
+        let has_expired = match self.is_timed {
+            true => self.time >= KEY_DEADLINE || self.has_bug(SettlementBug::ReportBeforeDeadline),
+            false => self.time >= self.granted_deadline || self.has_bug(SettlementBug::EarlyReport),
+        };
+        let has_lease = !self.is_timed;
+        let may_ping =
+            has_lease && self.ping_count < MAX_PING_COUNT && self.get_write_id().is_some();
         let may_notify = self.notice_count < MAX_NOTICE_COUNT;
         let is_allowed = self
             .last_notice
             .is_some_and(|notice| notice.min_txid.is_some());
+        let is_renewable = is_allowed
+            && self
+                .last_notice
+                .is_some_and(|notice| notice.expires_at_ms.is_some());
+        let may_allow =
+            may_notify && (is_renewable || self.sender.may_commit() && !self.sender.has_writer());
         let is_unsent = |index: usize| self.is_write_lost && self.reads[index] == ReadState::Unsent;
         let conditions = [
             (AdvanceTime, self.time < MAX_TIME),
-            (GrantRenewal, is_waiting && self.granted_deadline < MAX_TIME),
-            (DeliverRenewal, self.write != WriteState::InTransit),
-            (KillRouter, is_waiting),
+            (
+                GrantRenewal,
+                has_lease && is_waiting && self.granted_deadline < MAX_TIME,
+            ),
+            (
+                DeliverRenewal,
+                has_lease && self.write != WriteState::InTransit,
+            ),
+            (KillRouter, has_lease && is_waiting),
             (ReportUnknown, is_waiting && has_expired),
             (AdvanceWrite, true),
             (SendPing, may_ping && self.ping.is_none()),
@@ -259,13 +335,12 @@ impl Scenario for SettlementScenario {
             ),
             (ReadOnOwner(0), is_unsent(0)),
             (ReadOnOwner(1), is_unsent(1) && !is_unsent(0)),
+            (ReadOnPeers, is_unsent(0) && self.may_confirm_read(0)),
+            (AllowReads(None), may_allow),
+            (AllowReads(Some(KEY_DEADLINE)), may_allow && self.is_timed),
             (
-                ReadOnPeers,
-                is_unsent(0) && !self.peers[0].0.may_lack_commit(EPOCH),
-            ),
-            (
-                AllowReads,
-                may_notify && self.sender.may_commit() && !self.sender.has_writer(),
+                AllowReads(Some(KEY_DEADLINE + 1)),
+                may_allow && self.is_timed,
             ),
             (
                 ForbidReads,
@@ -321,10 +396,11 @@ impl Scenario for SettlementScenario {
                 index,
                 is_router_silent,
             } => self.advance_read(index, is_router_silent),
-            AllowReads => {
+            AllowReads(expires_at) => {
                 let has_commit = self.write == WriteState::Submitted
                     && !self.has_bug(SettlementBug::NoticeWithoutTxid);
                 self.sender.stop_writing();
+                self.sender.extend_reads(expires_at);
                 let txid = Txid::FIRST + u64::from(has_commit);
                 let notice = self.sender.allow_reads(EPOCH, txid, Txid::FIRST);
                 self.send_notice(notice);

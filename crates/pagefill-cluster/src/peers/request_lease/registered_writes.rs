@@ -37,9 +37,25 @@ pub(crate) struct RegisteredWrites(Arc<Mutex<State>>);
 struct Write {
     id: Ticket,
     lease: Arc<RequestLease>,
-    /// Absent if this server is the router.
+    /// Absent if this server is the router, or the write has a `deadline`.
     probe: Option<Arc<RouterProbe>>,
+    /// Of its key, on the lease's clock. Its client loses the write no sooner, whatever its router does.
+    deadline: Option<Duration>,
     ended: CancellationToken,
+}
+
+impl Write {
+    /// Returns whether its client may still be waiting for it.
+    fn is_awaited(&self) -> bool {
+        match self.deadline {
+            Some(deadline) => self.lease.table.read_time() < deadline,
+            None => self.lease.is_valid(),
+        }
+    }
+
+    fn may_commit(&self) -> bool {
+        self.is_awaited() && (self.deadline.is_none() || self.lease.is_valid())
+    }
 }
 
 /// What a read has learned about a router since it began.
@@ -69,12 +85,12 @@ impl WriteRegistration {
     pub fn begin_commit(&self) -> bool {
         let mut state = self.writes.0.lock();
         // Under the lock, so that a read which follows the lease's end waits for a commit that passes.
-        (state.table).begin_commit(self.write.id, self.write.lease.is_valid())
+        (state.table).begin_commit(self.write.id, self.write.may_commit())
     }
 
     /// Returns whether the lease is valid, and no read has revoked the write.
     pub fn is_valid(&self) -> bool {
-        self.writes.0.lock().table.is_confirmed(self.write.id) && self.write.lease.is_valid()
+        self.writes.0.lock().table.is_confirmed(self.write.id) && self.write.may_commit()
     }
 }
 
@@ -106,6 +122,41 @@ impl RegisteredWrites {
         }
     }
 
+    fn add_write(
+        &self,
+        lease: &Arc<RequestLease>,
+        probe: Option<Arc<RouterProbe>>,
+        deadline: Option<Duration>,
+    ) -> Arc<WriteRegistration> {
+        let write = {
+            let mut state = self.0.lock();
+            let write = Write {
+                id: state.table.register_write(probe.is_some()),
+                lease: lease.clone(),
+                probe,
+                deadline,
+                ended: CancellationToken::new(),
+            };
+            state.writes.insert(write.id, write.clone());
+            write
+        };
+        let writes = self.clone();
+        let registration = Arc::new(WriteRegistration { writes, write });
+        *lease.registration.lock() = Some(Arc::downgrade(&registration));
+        registration
+    }
+
+    /// Like `register_write`, for a request that may begin to commit within `timeout`, and that no
+    /// earlier read must settle. Its router needs no confirmation.
+    pub fn register_timed_write(
+        &self,
+        lease: &Arc<RequestLease>,
+        timeout: Duration,
+    ) -> Arc<WriteRegistration> {
+        let deadline = lease.table.read_time().saturating_add(timeout);
+        self.add_write(lease, None, Some(deadline))
+    }
+
     /// Lets a request commit until the result is dropped. The caller has suspended the peers' reads.
     ///
     /// Returns `None` if `lease` ends before its router is confirmed, or the router is unresponsive
@@ -119,20 +170,7 @@ impl RegisteredWrites {
         is_blocking_writer: impl Fn() -> bool,
     ) -> Option<Arc<WriteRegistration>> {
         let probe = lease.get_probe();
-        let write = {
-            let mut state = self.0.lock();
-            let write = Write {
-                id: state.table.register_write(probe.is_some()),
-                lease: lease.clone(),
-                probe: probe.clone(),
-                ended: CancellationToken::new(),
-            };
-            state.writes.insert(write.id, write.clone());
-            write
-        };
-        let writes = self.clone();
-        let registration = Arc::new(WriteRegistration { writes, write });
-        *lease.registration.lock() = Some(Arc::downgrade(&registration));
+        let registration = self.add_write(lease, probe.clone(), None);
         let Some(probe) = probe else {
             return Some(registration);
         };
@@ -178,7 +216,7 @@ impl RegisteredWrites {
                 table.confirm_router(id, ticket);
             }
             if table.is_unsettled(id, ticket) {
-                let (write, is_valid) = (&writes[&id], writes[&id].lease.is_valid());
+                let (write, is_valid) = (&writes[&id], writes[&id].is_awaited());
                 match table.settle_write(id, ticket, is_valid, router.is_silent) {
                     Settlement::Settled => {}
                     Settlement::Revoked => self.spawn_confirmation(peers, write.clone()),
@@ -221,12 +259,14 @@ impl RegisteredWrites {
         while let Some((write, is_valid)) = self.find_pending_write(peers, &mut ids, ticket, router)
         {
             let lease = &write.lease;
+            // A write that is pending after its deadline stays so until it ends.
+            let may_be_renewed = write.deadline.is_none() && !lease.is_cancelled();
             tokio::select! {
                 biased;
                 _ = &mut confirmation, if !router.is_confirmed => router.is_confirmed = true,
                 () = write.ended.cancelled() => {}
                 () = lease.wait_until_invalid(), if is_valid => {}
-                _ = lease.wait_until_valid(), if !is_valid && !lease.is_cancelled() => {}
+                _ = lease.wait_until_valid(), if !is_valid && may_be_renewed => {}
                 _ = &mut outage, if !router.is_confirmed && !router.is_silent => router.is_silent = true,
             }
         }
@@ -246,7 +286,8 @@ impl RegisteredWrites {
             }
         }
         let settle_router = |(first, ids): (&Write, _)| {
-            self.settle_router(peers, RouterCheck::new(&first.lease), ids, ticket)
+            let check = (first.probe.as_ref()).and_then(|_| RouterCheck::new(&first.lease));
+            self.settle_router(peers, check, ids, ticket)
         };
         (!routers.is_empty()).then(|| join_all(routers.into_iter().map(settle_router)))
     }

@@ -205,7 +205,7 @@ impl GroupDriver {
                 token,
                 request: GroupRequest::Query { epoch, .. },
                 ..
-            } if state.notices.may_lack_commit(epoch) => {
+            } if self.may_lack_commit(state, epoch) => {
                 let reply = Some(GroupReply::Refused);
                 replication
                     .process

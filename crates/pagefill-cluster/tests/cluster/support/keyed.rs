@@ -16,6 +16,7 @@ pub struct KeyedRequest {
     /// `None` makes the key opaque.
     pub origin: Option<KeyOrigin>,
     pub heartbeat_timeout: Option<Duration>,
+    pub deadline_ms: Option<u64>,
 }
 
 impl KeyedRequest {
@@ -27,13 +28,16 @@ impl KeyedRequest {
             body: json!({"requests": requests}),
             origin: None,
             heartbeat_timeout: None,
+            deadline_ms: None,
         }
     }
 
-    /// Like `new_opaque`, with the origin that the server `index` reports.
+    /// Like `new_opaque`, with the origin that the server `index` reports, and a deadline 60 s later.
     pub fn new_timed(cluster: &Cluster, index: usize, sql: &str) -> Self {
+        let origin = cluster.get_node(index).get_key_origin(&cluster.tenant);
         Self {
-            origin: Some(cluster.get_node(index).get_key_origin(&cluster.tenant)),
+            origin: Some(origin),
+            deadline_ms: Some(origin.time_ms + 60_000),
             ..Self::new_opaque(sql)
         }
     }
@@ -59,6 +63,8 @@ impl KeyedRequest {
             kind,
             origin,
             heartbeat_timeout: self.heartbeat_timeout,
+            deadline_ms: self.deadline_ms,
+            replayed_epoch: None,
         });
         let (body, access) = (self.body.to_string(), Access::ReadWrite);
         pipeline.key = Some(IdempotencyKey::new(

@@ -34,6 +34,7 @@ fn parse_attempt(value: &HeaderValue) -> Option<ClientAttempt> {
         _ => return None,
     };
     let (mut time_ms, mut position, mut heartbeat_timeout) = (None, None, None);
+    let (mut deadline_ms, mut replayed_epoch) = (None, None);
     for part in parts {
         match part.split_once('=')? {
             ("time", text) => time_ms = Some(text.parse().ok()?),
@@ -41,6 +42,8 @@ fn parse_attempt(value: &HeaderValue) -> Option<ClientAttempt> {
                 let (epoch, txid) = text.split_once('.')?;
                 position = Some((epoch.parse().ok()?, txid.parse().ok()?));
             }
+            ("deadline", text) => deadline_ms = Some(text.parse().ok()?),
+            ("replay", text) => replayed_epoch = Some(Baton::decode(text).ok()?.stream?.0),
             ("heartbeat", text) => {
                 let timeout_ms = MAX_HEARTBEAT_TIMEOUT_MS.min(text.parse().ok()?);
                 heartbeat_timeout = Some(Duration::from_millis(timeout_ms));
@@ -53,6 +56,8 @@ fn parse_attempt(value: &HeaderValue) -> Option<ClientAttempt> {
         kind,
         origin: KeyOrigin { time_ms, position },
         heartbeat_timeout,
+        deadline_ms,
+        replayed_epoch,
     })
 }
 
@@ -94,7 +99,8 @@ pub(super) fn parse_key(
         parse_attempt(value).ok_or_else(|| {
             ApiError::invalid_request(format!(
                 "Pagefill-Attempt is {value:?}; expected first, repeat or settle, and then \
-                 \"; time=MS\", \"; position=EPOCH.TXID\" and \"; heartbeat=MS\", of which time is required"
+                 \"; time=MS\", \"; position=EPOCH.TXID\", \"; deadline=MS\", \"; replay=BATON\" \
+                 and \"; heartbeat=MS\", of which time is required"
             ))
         })
     });
@@ -109,10 +115,14 @@ pub(super) fn parse_key(
 /// Tells the client the origin of its next key.
 pub(super) fn add_origin_headers(state: &AppState, tenant: &TenantName, response: &mut Response) {
     let error = response.extensions().get::<ApiError>();
-    let is_refused = error.is_some_and(|error| error.kind == Some(ErrorKind::KeyRefused));
+    let refusal = match error.and_then(|error| error.kind) {
+        Some(ErrorKind::KeyRefused) => Some("undecided"),
+        Some(ErrorKind::KeyObsolete) => Some("obsolete"),
+        _ => None,
+    };
     let headers = response.headers_mut();
-    if is_refused {
-        headers.insert(REFUSAL_HEADER, HeaderValue::from_static("1"));
+    if let Some(refusal) = refusal {
+        headers.insert(REFUSAL_HEADER, HeaderValue::from_static(refusal));
     }
     let Some(origin) =
         (state.backend.get_local()).and_then(|backend| backend.get_key_origin(tenant))

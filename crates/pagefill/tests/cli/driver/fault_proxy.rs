@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::fixture::TIMEOUT;
 
 const RESTART_BATON_HEADER: &str = "x-pagefill-restart-baton";
+const KEY_HEADERS: [&str; 3] = ["pagefill-time", "pagefill-position", "pagefill-key-refused"];
 
 /// What the client gets instead of the server's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -179,6 +180,11 @@ async fn serve_request(
         let baton = response.headers().get(RESTART_BATON_HEADER);
         if let Some(baton) = baton.filter(|_| !removes_restart_baton) {
             headers = format!("{RESTART_BATON_HEADER}: {}\r\n", baton.to_str()?);
+        }
+        for name in KEY_HEADERS {
+            if let Some(value) = response.headers().get(name) {
+                headers += &format!("{name}: {}\r\n", value.to_str()?);
+            }
         }
         text = response.text().await?;
     } else {

@@ -1,8 +1,10 @@
 //! Requests that are repeated under their keys, and transactions that continue on another server.
 
+use std::time::Duration;
+
 use pagefill_client::{Connection, ErrorKind};
 
-use super::fault_proxy::{Fault, Symptom};
+use super::fault_proxy::{Fault, Proxy, Symptom};
 use super::{Service, TENANT, list_values, query_value};
 
 const INSERT: &str = "INSERT INTO t DEFAULT VALUES";
@@ -172,6 +174,57 @@ async fn read_after_a_cancelled_write_keeps_a_late_copy_from_committing() {
     let late_copy = proxy.lock_state().withheld_request.take().unwrap();
     late_copy.send().await.unwrap();
     assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 0);
+}
+
+#[tokio::test]
+async fn read_of_another_client_settles_an_unknown_outcome() {
+    let service = Service::start(1, &[]).await;
+    let proxy = Proxy::start(service.cluster.servers[0].url()).await;
+    let config = proxy
+        .create_config(TENANT)
+        .with_timeout(Duration::from_millis(500));
+    let mut connection = service.client.connect(&config);
+    proxy.lock_state().forwards_keys = true;
+    let fault = Fault {
+        is_forwarded: false,
+        symptom: Symptom::Silence,
+    };
+    proxy.inject_fault(fault, usize::MAX);
+    let write = connection.execute(INSERT, ());
+    tokio::pin!(write);
+    assert!(proxy.cancel_if_silent(&mut write).await.is_none());
+    let late_copy = proxy.lock_state().withheld_request.take().unwrap();
+    assert_eq!(write.await.unwrap_err().code(), "OUTCOME_UNKNOWN");
+    assert_eq!(
+        query_value::<i64>(&mut service.connect(), COUNT_ROWS).await,
+        0
+    );
+    late_copy.send().await.unwrap();
+    assert_eq!(
+        query_value::<i64>(&mut service.connect(), COUNT_ROWS).await,
+        0
+    );
+}
+
+#[tokio::test]
+async fn transaction_is_not_replayed_after_a_restore_in_place() {
+    let service = Service::start(1, &[]).await;
+    let (admin, mut connection) = (service.cluster.servers[0].admin(), service.connect());
+    let txid = admin.get_tenant(TENANT).await.unwrap().txid;
+    run_statements(
+        &mut connection,
+        &["PRAGMA case_sensitive_like = ON", "BEGIN", COUNT_ROWS],
+    )
+    .await;
+    let target = serde_json::json!({"txid": txid});
+    admin.post_action(TENANT, "restore", &target).await.unwrap();
+    let error = connection.execute(INSERT, ()).await.unwrap_err();
+    assert_eq!(error.code(), "STREAM_EXPIRED", "{error}");
+    connection.rollback().await;
+    // The connection keeps its settings.
+    run_statements(&mut connection, &[INSERT]).await;
+    assert!(!query_value::<bool>(&mut connection, "SELECT 'a' LIKE 'A'").await);
+    assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 1);
 }
 
 #[tokio::test]
