@@ -232,3 +232,37 @@ pub fn read_pending_imports(connection: &Connection) -> Result<PendingImports> {
         has_earlier_release_fence: has_earlier_release_fence(connection)?,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::FullTextPolicy;
+
+    /// The marker that a release has left in a user's file. Never change it.
+    const GOLDEN_MARKER: &str = "CREATE TABLE _pagefill_cutover(checksum,timestamp_ms,cutover_id,token);
+        INSERT INTO _pagefill_cutover VALUES ('00112233445566ff', 1700000000000, -2, '0123456789abcded7fd7')";
+
+    #[test]
+    fn golden_marker_with_a_token_is_read() {
+        let connection = Connection::open_in_memory().unwrap();
+        connection.execute_batch(GOLDEN_MARKER).unwrap();
+        let marker = read_marker(&connection).unwrap().unwrap();
+        assert_eq!(
+            (
+                marker.checksum.as_deref(),
+                marker.timestamp_ms,
+                marker.cutover_id
+            ),
+            (
+                Some("00112233445566ff"),
+                Some(1_700_000_000_000),
+                Some(u64::MAX - 1)
+            )
+        );
+        let expected = FullTextPolicy {
+            rebuilds_stale: true,
+            accepts_unverified: false,
+        };
+        assert_eq!(marker.token.unwrap().get_full_text_policy(), expected);
+    }
+}

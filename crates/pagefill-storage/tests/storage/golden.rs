@@ -5,11 +5,14 @@ use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
+use object_store::memory::InMemory;
 use pagefill_format::{
-    Durability, IdempotencyRecord, LogRecord, RequestId, Seal, Successor, Txid,
+    Durability, IdempotencyRecord, KeyId, KeyLookup, KeyOrigin, KeyOutcome, LogRecord, RequestId,
+    RequestKey, Seal, Successor, Txid,
     btree::{BtreePage, Column, iter_columns},
     compute_checksum,
 };
@@ -18,12 +21,13 @@ use pagefill_storage::{
     collect_closed_tenant, create_empty_tenant, list_registered_tenants, raise_retention,
     undelete_tenant,
 };
-use pagefill_store::Store;
+use pagefill_store::{Store, StoreClock};
 use tokio::sync::Semaphore;
 
 use crate::support::*;
 
 const PAGE_SIZE: usize = 512;
+const KEY_TIME_MS: u64 = 1_700_000_000_000;
 
 fn get_fixtures_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
@@ -39,7 +43,13 @@ fn describe_state(name: &str, txid: Txid, pages: &Pages) -> String {
 }
 
 async fn load_bucket(root: &Path) -> Store {
-    let (store, mut paths) = (Store::new_in_memory(), vec![root.to_owned()]);
+    let store = Store::new_in_memory();
+    load_objects(&store, root).await;
+    store
+}
+
+async fn load_objects(store: &Store, root: &Path) {
+    let mut paths = vec![root.to_owned()];
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(
@@ -55,7 +65,6 @@ async fn load_bucket(root: &Path) -> Store {
                 .unwrap();
         }
     }
-    store
 }
 
 async fn check_fixture(directory: &Path) {
@@ -212,14 +221,19 @@ async fn write_fixture() {
     }
     deleted.delete().await;
 
-    let states = [&app, &fork, &deleted].into_iter().flat_map(|owner| {
+    save_fixture(&directory, &[&app, &fork, &deleted]).await;
+}
+
+async fn save_fixture(directory: &Path, owners: &[&Owner]) {
+    let store = &owners[0].store;
+    let states = owners.iter().flat_map(|owner| {
         owner
             .states
             .iter()
             .map(|(txid, pages)| describe_state(&owner.name, *txid, pages) + "\n")
     });
     fs::write(directory.join("expected.txt"), states.collect::<String>()).unwrap();
-    for key in list_keys(&store, "").await {
+    for key in list_keys(store, "").await {
         let path = directory.join("bucket").join(&key);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(
@@ -228,7 +242,100 @@ async fn write_fixture() {
         )
         .unwrap();
     }
-    check_fixture(&directory).await;
+    check_fixture(directory).await;
+}
+
+/// Returns an empty store whose clock shows the time at which `keys-v1` was written.
+fn create_store_at_key_time() -> Store {
+    let (backend, clock) = (Arc::new(InMemory::new()), StoreClock::new(KEY_TIME_MS));
+    Store::from_object_store_with_clock(backend, clock.into(), Default::default())
+}
+
+/// Returns the keys of `keys-v1`, in the order of their records. The last one is timed.
+fn list_fixture_keys() -> impl Iterator<Item = (RequestKey, KeyOutcome)> {
+    let outcomes = [
+        KeyOutcome::Response("deleted tenant".into()),
+        KeyOutcome::Response("plain".into()),
+        KeyOutcome::Response("compressed".repeat(1000).into()),
+        KeyOutcome::ResponseLost,
+        KeyOutcome::NotApplied,
+        KeyOutcome::Response("timed".into()),
+    ];
+    (1..).zip(outcomes).map(|(name, outcome)| {
+        let origin = KeyOrigin {
+            time_ms: KEY_TIME_MS,
+            position: None,
+        };
+        let id = KeyId {
+            name,
+            content: 100 + name as u32,
+        };
+        (
+            RequestKey {
+                id,
+                origin: (name == 6).then_some(origin),
+            },
+            outcome,
+        )
+    })
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "writes tests/fixtures/$PAGEFILL_FIXTURE_NAME"]
+async fn write_key_fixture() {
+    let directory = get_fixtures_directory().join(std::env::var("PAGEFILL_FIXTURE_NAME").unwrap());
+    fs::create_dir(&directory).expect("a fixture is never replaced");
+    let store = create_store_at_key_time();
+    let import_tenant = || Owner::import(&store, "app", Pages::generate(PAGE_SIZE, 10), DAY);
+    let mut app = import_tenant().await;
+    for (key, outcome) in list_fixture_keys() {
+        if key.origin.is_some() {
+            app.compact(CompactionGoal::Tail).await;
+        }
+        let (position, LogRecord::Commit(mut commit)) = app.prepare_small_record().await else {
+            unreachable!()
+        };
+        commit.idempotency_records.push(key.create_record(&outcome));
+        assert!(
+            app.append_record((position, LogRecord::Commit(commit)))
+                .await
+        );
+        if key.id.name == 1 {
+            app.delete().await;
+            app = import_tenant().await;
+        }
+    }
+    save_fixture(&directory, &[&app]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_archives_and_records_are_found_in_a_later_tenant_of_a_name() {
+    let store = create_store_at_key_time();
+    load_objects(&store, &get_fixtures_directory().join("keys-v1/bucket")).await;
+    assert_eq!(list_keys(&store, "tenants/").await, ["tenants/app,3"]);
+    assert_eq!(
+        list_registered_tenants(&store).await.unwrap(),
+        [parse_name("app")]
+    );
+    let log = open_log(&store, "app").await.unwrap();
+    log.load_key_archives().await.unwrap();
+    let head = log.lock_head();
+    for (key, expected) in list_fixture_keys() {
+        match head.keys.look_up_key(&key, &head.state) {
+            lookup if key.id.name == 1 => assert_eq!(lookup, KeyLookup::Obsolete),
+            KeyLookup::Found {
+                content,
+                response: Some(response),
+                ..
+            } => {
+                assert_eq!(
+                    (content, KeyOutcome::decode(&response).unwrap()),
+                    (key.id.content, expected)
+                )
+            }
+            lookup => panic!("{key:?}: {lookup:?}"),
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
