@@ -119,6 +119,8 @@ impl Copies<'_> {
                                 .filter(|failure| !matches!(failure, Failure::ConnectionLost))
                                 .or(unknown_error)
                         }
+                        // A missed deadline says less than the error that caused it.
+                        _ if last_error.is_some() && Instant::now() >= deadline => {}
                         _ => {
                             last_error = Some(failure);
                             if is_timed && fastrand::bool() {
