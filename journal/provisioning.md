@@ -29,6 +29,10 @@ its commits; the notice in the bucket waits for the owner's next listing. The wr
 Each is 5 to 9 requests in one run of `pagefill dev` with the store's default latency, on a busy machine. The changes
 were not timed one by one; by count, overlapping saves seven round trips and the later withdrawal two.
 
+Concurrent forks then lost their time in the source's manifest: 12 at once took 7 to 40 round trips in virtual time, as
+one compare-and-swap won each round. A server now writes all waiting pins together (`ebdce792`), and 32 forks at once
+took 0.37 / 0.44 s. In that run depth 40 took 0.49 / 0.58 s. Forks through different servers still conflict.
+
 ## Uploads and downloads
 Both stage the file in `TMPDIR`. An import's checks need the whole file, and layers are ordered by B-tree, so sending
 pages in file order would read most segments many times. The cost is a size limit, and a download whose first byte waits

@@ -28,6 +28,8 @@ dump sessions, and an import's checks register them on their own connections.
 A Unicode `\b` in text that is not ASCII needs the PikeVM, which is refused above a bound on its work. A compiled
 pattern lives in Rust's heap, so an untouched allocation of SQLite's of the same size charges it to the tenant.
 
+Compiling is not interruptible: `(?i)` and 680 times `[\s\S]`, the worst pattern tried within the limit, took 8.4 s.
+
 ## Vectors
 sqlite-vec 0.1.9 was the plan. A server enforces timeouts, heap shares and the inline budget by failing SQLite's
 allocations, so those failures are routine. A C program failed each allocation of a one-row `vec0` search in turn:
@@ -37,3 +39,8 @@ free an uninitialized pointer too. `vec0` also leaves its vector tables writable
 
 So the float32 scalar functions are written in Rust, with the same names and blob format. `vec0` is a full scan too,
 so what is lost is its chunked layout, and the int8 and bit types.
+
+## Cost
+One run over HTTP on 100,000 rows with 384 dimensions (200 MB), with a development build on a busy machine: a plain scan
+took 0.21 s, `REGEXP` 0.21 s, an hour in another time zone 0.30 s, `sha256` 0.35 s, and the ten nearest vectors 0.61 s,
+or 1.29 s while the tenant was cold. A search of 16 MB under a timeout of 1 s was interrupted after 1.003 s.
