@@ -16,4 +16,11 @@ It sheds only if three quarters of up to 12 sampled servers are fast and under 8
 ## Figures
 In `slow_server_keeps_tenants.py`, on four idle servers, the slow one's two tenants left in 2.4 to 2.7 s for either fault, in two runs each. With every disk slow, none moved. It has not been timed under load or with 70 tenants.
 
-A disk whose writes are slow and whose reads are not is not detected.
+## Slow writes
+
+A disk whose writes alone were slow was not detected. The probe now also overwrites and syncs its block once a second, and in each sample after a slow one. Three things answer the objection above:
+
+- An overwrite needs no journal commit, so the sync waits for no other file's data.
+- A sync of over 200 ms counts only while the process has written under 600 MB in its last 120 samples. So a server with a fill, or with a lasting 20 MB/s of its own, is not judged by its syncs.
+- The other servers' syncs must take under 40 ms, but only for this kind of slowness. Otherwise a noisy shared disk would stop the shedding of a server without CPU.
+

@@ -1,6 +1,7 @@
 """A server with a slow disk, or that is stopped 95% of the time, keeps its tenants and passes `/health`.
 
-`--cpu` stops the server instead of delaying its disk calls. `--everywhere` slows all servers, and no tenant may move.
+`--cpu` stops the server instead of delaying its disk calls, and `--writes` delays no reads.
+`--everywhere` slows all servers, and no tenant may move.
 """
 
 import contextlib
@@ -14,7 +15,13 @@ from collections.abc import Iterator
 from harness import BugFound, Case, Cluster, Resources, Server, run_case, send_request, wait_until
 from support.cluster import create_tenant
 
-CASES = [Case(), Case(flags="--cpu"), Case(flags="--everywhere")]
+CASES = [
+    Case(),
+    Case(flags="--cpu"),
+    Case(flags="--writes"),
+    Case(flags="--everywhere"),
+    Case(flags="--everywhere --writes"),
+]
 
 RESOURCES = Resources(seconds=60)
 
@@ -28,10 +35,12 @@ DELAY_SOURCE = r"""
 #define DELAY(name, ...) { \
     if (access(getenv("DELAY_FLAG_PATH"), F_OK) == 0) usleep(300000); \
     return ((__typeof__(&name))dlsym(RTLD_NEXT, #name))(__VA_ARGS__); }
-ssize_t pread64(int file, void *data, size_t size, off64_t offset) DELAY(pread64, file, data, size, offset)
 ssize_t pwrite64(int file, const void *data, size_t size, off64_t offset) DELAY(pwrite64, file, data, size, offset)
 int fsync(int file) DELAY(fsync, file)
 int fdatasync(int file) DELAY(fdatasync, file)
+"""
+READ_DELAY_SOURCE = """
+ssize_t pread64(int file, void *data, size_t size, off64_t offset) DELAY(pread64, file, data, size, offset)
 """
 
 
@@ -66,9 +75,8 @@ def throttle_process(server: Server) -> Iterator[None]:
 
 def check_slow_server(cluster: Cluster, is_control: bool) -> str:
     library_path = cluster.directory / "delay.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path], input=DELAY_SOURCE, text=True, check=True
-    )
+    source = DELAY_SOURCE if "--writes" in sys.argv else DELAY_SOURCE + READ_DELAY_SOURCE
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path], input=source, text=True, check=True)
     cluster.start_store("--no-fsync")
     servers = []
     for index in range(1, 5):

@@ -25,11 +25,17 @@ pub(crate) struct SlowServerWatch {
 
 impl SlowServerWatch {
     async fn should_shed_tenants(&self, is_shedding: bool) -> bool {
-        if !self.process.speed_probe.history.lock().is_slow(is_shedding) {
+        let slowness = (self.process.speed_probe.history.lock()).find_slowness(is_shedding);
+        let Some(slowness) = slowness else {
             return false;
-        }
+        };
         let peers = self.peers.registry.sample_peers(SAMPLED_PEER_COUNT);
-        let ask_peer = |peer| timeout(FAILURE_TIMEOUT, self.peers.send(peer, Message::CheckSpeed));
+        let ask_peer = |peer| {
+            timeout(
+                FAILURE_TIMEOUT,
+                self.peers.send(peer, Message::CheckSpeed(slowness)),
+            )
+        };
         let replies = join_all(peers.iter().map(ask_peer)).await;
         let healthy = (replies.iter()).filter(|reply| matches!(reply, Ok(Ok(Response::Done))));
         may_shed_tenants(healthy.count(), peers.len(), is_shedding)
@@ -39,7 +45,7 @@ impl SlowServerWatch {
         let mut handovers = None;
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            self.process.speed_probe.record_stalled_read();
+            self.process.speed_probe.record_stalled_call();
             let was_shedding = self.process.is_slow.load(Relaxed);
             let is_shedding = self.should_shed_tenants(was_shedding).await;
             self.process.is_slow.store(is_shedding, Relaxed);

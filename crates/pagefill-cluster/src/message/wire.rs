@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     error::{ErrorKind, RequestError},
     message::{GroupReply, GroupRequest, Reply, Request, TenantRequest, grant::Grant},
-    placement::Load,
+    placement::{Load, slowness::Slowness},
     transport::{CallError, tls::KeyId},
 };
 
@@ -51,7 +51,7 @@ pub(crate) enum Message {
         echoed: u64,
     },
     /// `Response::Done` says that the receiver is fast and has room for a slow server's tenants.
-    CheckSpeed,
+    CheckSpeed(Slowness),
     /// The requests of one member for several tenants. Version 3 lacks it.
     GroupBatch(MemberId, Vec<(TenantName, GroupRequest)>),
 }

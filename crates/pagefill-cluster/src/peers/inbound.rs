@@ -210,8 +210,8 @@ impl Peers {
             Message::PollChallenge { echoed } => {
                 (self.leases.challenges.answer_poll(arrival.sender, echoed)).await
             }
-            Message::CheckSpeed => {
-                let is_healthy = self.process.speed_probe.history.lock().is_healthy();
+            Message::CheckSpeed(slowness) => {
+                let is_healthy = self.process.speed_probe.history.lock().is_healthy(slowness);
                 match is_healthy && self.process.is_ready() {
                     true => Response::Done,
                     false => Response::Reply(Reply::Refused),

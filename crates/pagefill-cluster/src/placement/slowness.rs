@@ -11,6 +11,9 @@ const SLOW_SAMPLE_COUNT: usize = 6;
 const RECOVERY_SAMPLE_COUNT: usize = 120;
 const MAX_WAKEUP_DELAY: Duration = Duration::from_millis(25);
 const MAX_READ_DURATION: Duration = Duration::from_millis(100);
+const MAX_WRITE_DURATION: Duration = Duration::from_millis(200);
+/// A process that has written more during the retained samples, as for a fill, delays its own syncs.
+const MAX_STARVED_WRITTEN_BYTES: u64 = 600 << 20;
 /// A process that uses more of its cores than this causes its own delays, and its tenants would
 /// cause them elsewhere too.
 const MAX_STARVED_CPU_SHARE: f32 = 0.25;
@@ -25,13 +28,37 @@ pub struct SpeedSample {
     pub wakeup_delay: Duration,
     /// Of one block of the data directory's disk.
     pub read_duration: Duration,
+    /// Of the last write and sync of one block there.
+    pub write_duration: Duration,
+    /// What the process has written to disks since the previous sample.
+    pub written_bytes: u64,
     /// The fraction of its cores that the process used.
     pub cpu_share: f32,
 }
 
+/// What a slow server needs of the servers that take its tenants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slowness {
+    CpuOrReads,
+    /// Syncs vary far more than reads, so other servers' count only for this.
+    Writes,
+}
+
 impl SpeedSample {
-    fn is_slow(&self) -> bool {
+    pub fn has_slow_write(&self) -> bool {
+        self.write_duration > MAX_WRITE_DURATION
+    }
+
+    pub fn has_slow_read(&self) -> bool {
         self.read_duration > MAX_READ_DURATION
+    }
+
+    fn has_fast_write(&self) -> bool {
+        self.write_duration * HEALTHY_MARGIN < MAX_WRITE_DURATION
+    }
+
+    fn is_slow(&self) -> bool {
+        self.has_slow_read()
             || self.wakeup_delay > MAX_WAKEUP_DELAY && self.cpu_share < MAX_STARVED_CPU_SHARE
     }
 
@@ -62,16 +89,24 @@ impl SpeedHistory {
     }
 
     /// Returns whether the server could serve a slow server's tenants much better.
-    pub fn is_healthy(&self) -> bool {
-        2 * self.count_recent_samples(SpeedSample::is_healthy) > SLOW_SAMPLE_COUNT
+    pub fn is_healthy(&self, slowness: Slowness) -> bool {
+        let is_usual = |test| 2 * self.count_recent_samples(test) > SLOW_SAMPLE_COUNT;
+        is_usual(SpeedSample::is_healthy)
+            && (slowness != Slowness::Writes || is_usual(SpeedSample::has_fast_write))
     }
 
     /// A server that `was_slow` stays so for long, so that its tenants do not move back and forth.
-    pub fn is_slow(&self, was_slow: bool) -> bool {
-        match was_slow {
-            true => self.0.iter().any(SpeedSample::is_slow),
-            false => self.count_recent_samples(SpeedSample::is_slow) == SLOW_SAMPLE_COUNT,
+    pub fn find_slowness(&self, was_slow: bool) -> Option<Slowness> {
+        let is_lasting = |test: fn(&SpeedSample) -> bool| match was_slow {
+            true => self.0.iter().any(test),
+            false => self.count_recent_samples(test) == SLOW_SAMPLE_COUNT,
+        };
+        if is_lasting(SpeedSample::is_slow) {
+            return Some(Slowness::CpuOrReads);
         }
+        let written_bytes: u64 = self.0.iter().map(|sample| sample.written_bytes).sum();
+        (is_lasting(SpeedSample::has_slow_write) && written_bytes < MAX_STARVED_WRITTEN_BYTES)
+            .then_some(Slowness::Writes)
     }
 }
 
@@ -97,6 +132,7 @@ mod tests {
             wakeup_delay,
             read_duration,
             cpu_share,
+            ..SpeedSample::default()
         };
         (0..count).for_each(|_| history.record_sample(sample));
     }
@@ -112,8 +148,31 @@ mod tests {
             let mut history = SpeedHistory::default();
             record_samples(&mut history, 10, [0, 0], 0.1);
             record_samples(&mut history, count, delays_ms, cpu_share);
-            assert_eq!(history.is_slow(false), expected, "{delays_ms:?}");
-            assert!(!history.is_healthy());
+            assert_eq!(
+                history.find_slowness(false).is_some(),
+                expected,
+                "{delays_ms:?}"
+            );
+            assert!(!history.is_healthy(Slowness::CpuOrReads));
+        }
+    }
+
+    #[test]
+    fn slow_writes_count_unless_the_process_has_written_much() {
+        for (written_bytes, expected) in [(1 << 20, Some(Slowness::Writes)), (1 << 30, None)] {
+            let mut history = SpeedHistory::default();
+            history.record_sample(SpeedSample {
+                written_bytes,
+                ..SpeedSample::default()
+            });
+            let sample = SpeedSample {
+                write_duration: Duration::from_millis(300),
+                ..SpeedSample::default()
+            };
+            (0..SLOW_SAMPLE_COUNT).for_each(|_| history.record_sample(sample));
+            assert_eq!(history.find_slowness(false), expected);
+            assert!(history.is_healthy(Slowness::CpuOrReads));
+            assert!(!history.is_healthy(Slowness::Writes));
         }
     }
 
@@ -122,16 +181,16 @@ mod tests {
         let mut history = SpeedHistory::default();
         record_samples(&mut history, 6, [0, 300], 0.1);
         record_samples(&mut history, 119, [0, 0], 0.1);
-        assert!(history.is_slow(true));
+        assert!(history.find_slowness(true).is_some());
         record_samples(&mut history, 1, [0, 0], 0.1);
-        assert!(!history.is_slow(true) && history.is_healthy());
+        assert!(history.find_slowness(true).is_none() && history.is_healthy(Slowness::Writes));
     }
 
     #[test]
     fn busy_or_slow_cluster_moves_nothing() {
         let mut history = SpeedHistory::default();
         record_samples(&mut history, 6, [0, 0], 0.9);
-        assert!(!history.is_healthy());
+        assert!(!history.is_healthy(Slowness::CpuOrReads));
         assert!(may_shed_tenants(2, 2, false) && may_shed_tenants(9, 12, false));
         assert!(!may_shed_tenants(1, 2, false) && !may_shed_tenants(8, 12, false));
         assert!(may_shed_tenants(1, 2, true) && !may_shed_tenants(0, 0, true));
