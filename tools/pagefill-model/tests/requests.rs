@@ -2,7 +2,8 @@ use std::fmt::Debug;
 
 use clap::ValueEnum;
 use pagefill_model::requests::{
-    Scenario, keys::KeyScenario, search_scenarios, settlement::SettlementScenario,
+    Scenario, keys::KeyScenario, replay::ReplayScenario, search_scenarios,
+    settlement::SettlementScenario,
 };
 
 /// Checks that the model has no violation, and has one with each planted bug.
@@ -22,6 +23,11 @@ fn check_model<S: Scenario, B: ValueEnum + Copy + Debug>(
 #[test]
 fn request_with_a_key_is_applied_once_and_as_reported() {
     check_model(KeyScenario::list_first_states);
+}
+
+#[test]
+fn hedged_and_replayed_transaction_is_applied_once_and_as_reported() {
+    check_model(ReplayScenario::list_first_states);
 }
 
 #[test]

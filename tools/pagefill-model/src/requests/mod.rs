@@ -3,6 +3,7 @@
 //! They assume the promises of the replica group, which the rest of this crate checks.
 
 pub mod keys;
+pub mod replay;
 pub mod settlement;
 
 use std::{fmt::Debug, hash::Hash};
