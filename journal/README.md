@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The cluster
 
 - [Replica groups](replica-groups.md)
+- [The majority lease](majority-lease.md)
 - [Leases and failure detection](leases-and-detection.md)
 - [Silent routers](silent-routers.md)
 - [Placement without a planner](placement.md)

@@ -152,6 +152,12 @@ Of the 32 bugs in the source, walks from seed 0 found 31, and 30,000 walks witho
 - A second call slot on each link (7167d61) and that change took one scenario from 72,000 states to 3.5
   million, and the tests from seconds to minutes. The tests keep only scenarios under 15,000 states.
 
+## Idle closure, hedging and replay
+
+An idle closure is a seal that names no owner, after which a successor fences nobody. The scenarios `idle-closure` search it with a reading standby and an outsider that reopens the tenant and writes: 131,488 states at `bucket` and 223,380 at `replicated`. They and the walks find a release that is sent before the fence. With a write by the first owner too, the search did not finish in 60 s.
+
+`requests/replay.rs` has one read-modify-write transaction, two copies of each request, one replay, another writer and two owners: 513,758 states, and six planted bugs. The owners run the product's `KeyTable`. The client's rules are copied by hand, as `Delivery` and `Session` are asynchronous, so a change to them does not reach the model. The simulation and the fault harness run those.
+
 ## Not covered
 
 - The driver in `pagefill-cluster`, the write-ahead log's files, and gating by page. The model gates on

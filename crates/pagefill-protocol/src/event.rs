@@ -95,6 +95,8 @@ pub struct Now {
     /// Whether this server asked the bucket for its revocations less than `BUCKET_LEASE` ago, and
     /// has passed each of them to `Event::Revoked`.
     pub has_bucket_lease: bool,
+    /// Whether it has a live `MajorityLease` too.
+    pub has_majority_lease: bool,
     /// The recent mean time of a call to any peer, which grows with load. It affects only speed.
     pub peer_round_trip: Duration,
 }
@@ -141,6 +143,12 @@ pub enum Event<P> {
     Probed { round: u64 },
     /// The revocation of an `Action::Revoke` is in the bucket.
     RevocationStored { epoch: Epoch, member: MemberId },
+    /// A write that was sent at `sent_at` had overwritten the token of `member` by `stored_at`.
+    Suspended {
+        member: MemberId,
+        sent_at: Duration,
+        stored_at: Duration,
+    },
 
     /// A read has arrived. `round` is greater than any before it.
     Confirm { round: u64 },
@@ -211,6 +219,11 @@ pub enum Action<P> {
     },
     Revoke {
         epoch: Epoch,
+        member: MemberId,
+    },
+    /// Overwrites the token of `member`, or reports a write that was sent less than half of
+    /// `TOKEN_DELAY` ago. It may be ignored, and must be if `member` has no majority lease.
+    Suspend {
         member: MemberId,
     },
     /// Entries are waiting here and their owner is silent, so some server must take over.

@@ -3,14 +3,17 @@
 //! A member is fenced by its promise, or by a revocation in the bucket and the end of its bucket
 //! lease. A group of three is fenced once two members are, since any two can confirm a read. A
 //! smaller one is fenced once one member is, since a read needs them all.
+//!
+//! Two members confirm a read only under their majority leases. So for the second member to be
+//! fenced, a revocation and the end of its suspended majority lease are enough.
 
 use std::time::Duration;
 
 use pagefill_format::Epoch;
 
 use crate::{
-    Action, BUCKET_LEASE, Group, MemberId, READ_LEASE, RETRY_DELAY, Reply, Request,
-    add_clock_margin, machine::Step, member::Member,
+    Action, BUCKET_LEASE, Group, MAJORITY_LEASE, MemberId, READ_LEASE, RETRY_DELAY, Reply, Request,
+    TOKEN_DELAY, add_clock_margin, machine::Step, member::Member,
 };
 
 /// Live members promise within this time, which saves the revocations of the others.
@@ -33,7 +36,17 @@ enum Contact {
 enum Revocation {
     None,
     Sent,
-    EffectiveAt(Duration),
+    StoredAt(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Suspension {
+    None,
+    Sent,
+    Stored {
+        sent_at: Duration,
+        stored_at: Duration,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +54,39 @@ struct Target {
     id: MemberId,
     contact: Contact,
     revocation: Revocation,
+    suspension: Suspension,
+}
+
+/// Returns whether a lease of `duration` that began before `start` has ended. The member may grant
+/// a read lease in its last moment.
+fn has_lease_ended<P>(start: Duration, duration: Duration, step: &mut Step<P>) -> bool {
+    step.is_due(start + add_clock_margin(duration + READ_LEASE))
+}
+
+impl Target {
+    /// Returns whether the member can never vote in the epoch again.
+    fn is_fenced<P>(&self, is_lease_unused: bool, step: &mut Step<P>) -> bool {
+        matches!(self.revocation, Revocation::StoredAt(time) if has_lease_ended(time, BUCKET_LEASE, step))
+            || matches!(self.contact, Contact::Promised { lease_end }
+                if is_lease_unused || step.is_due(lease_end))
+    }
+
+    /// Returns whether the member can never again vote in the epoch under a majority lease.
+    fn has_lost_majority_lease<P>(&self, step: &mut Step<P>) -> bool {
+        matches!((self.revocation, self.suspension),
+            (Revocation::StoredAt(_), Suspension::Stored { stored_at, .. })
+                if has_lease_ended(stored_at, MAJORITY_LEASE, step))
+    }
+
+    /// Forgets a suspension that the member may have replaced before the revocation was stored.
+    fn discard_early_suspension(&mut self) {
+        if let (Revocation::StoredAt(time), Suspension::Stored { sent_at, .. }) =
+            (self.revocation, self.suspension)
+            && add_clock_margin(time.saturating_sub(sent_at)) > TOKEN_DELAY
+        {
+            self.suspension = Suspension::None;
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -75,19 +121,17 @@ impl GroupFence {
         self.targets.iter().filter(may_promise).count() >= self.get_quorum_count()
     }
 
-    fn count_fenced_members<P>(&self, step: &mut Step<P>) -> usize {
-        let mut is_fenced = |target: &Target, is_lease_unused: bool| {
-            matches!(target.revocation, Revocation::EffectiveAt(time) if step.is_due(time))
-                || matches!(target.contact, Contact::Promised { lease_end }
-                    if is_lease_unused || step.is_due(lease_end))
-        };
+    fn is_fenced<P>(&self, step: &mut Step<P>) -> bool {
         // Only the owner uses read leases, so they end with it.
-        let is_owner_fenced = is_fenced(&self.targets[0], true);
-        let peers = self.targets[1..].iter();
-        usize::from(is_owner_fenced)
-            + peers
-                .filter(|peer| is_fenced(peer, is_owner_fenced))
-                .count()
+        let is_owner_fenced = self.targets[0].is_fenced(true, step);
+        let (mut fenced_count, mut suspended_count) = (0, 0);
+        for target in &self.targets {
+            match target.is_fenced(is_owner_fenced, step) {
+                true => fenced_count += 1,
+                false => suspended_count += usize::from(target.has_lost_majority_lease(step)),
+            }
+        }
+        fenced_count > 0 && fenced_count + suspended_count >= self.get_quorum_count()
     }
 
     fn revoke_silent_members<P>(&mut self, step: &mut Step<P>) {
@@ -100,11 +144,16 @@ impl GroupFence {
         if promise_count >= self.get_quorum_count() || !step.is_due(self.revoke_at) {
             return;
         }
-        for target in &mut self.targets {
-            if !has_promised(target) && target.revocation == Revocation::None {
+        let (epoch, needs_second_member) = (self.epoch, self.get_quorum_count() > 1);
+        for target in (self.targets.iter_mut()).filter(|target| !has_promised(target)) {
+            let member = target.id;
+            if target.revocation == Revocation::None {
                 target.revocation = Revocation::Sent;
-                let (epoch, member) = (self.epoch, target.id);
                 step.emit(Action::Revoke { epoch, member });
+            }
+            if needs_second_member && target.suspension == Suspension::None {
+                target.suspension = Suspension::Sent;
+                step.emit(Action::Suspend { member });
             }
         }
     }
@@ -138,6 +187,7 @@ impl Fence {
                 false => Contact::DueAt(now),
             },
             revocation: Revocation::None,
+            suspension: Suspension::None,
         };
         self.groups.push(GroupFence {
             epoch,
@@ -176,9 +226,17 @@ impl Fence {
         let groups = self.groups.iter_mut().filter(|group| group.epoch == epoch);
         for target in groups.flat_map(|group| &mut group.targets) {
             if target.id == member && target.revocation == Revocation::Sent {
-                // The member may grant a read lease in the last moment of its bucket lease.
-                target.revocation =
-                    Revocation::EffectiveAt(now + add_clock_margin(BUCKET_LEASE + READ_LEASE));
+                target.revocation = Revocation::StoredAt(now);
+                target.discard_early_suspension();
+            }
+        }
+    }
+
+    pub fn record_suspension(&mut self, member: MemberId, sent_at: Duration, stored_at: Duration) {
+        for target in self.groups.iter_mut().flat_map(|group| &mut group.targets) {
+            if target.id == member && target.suspension == Suspension::Sent {
+                target.suspension = Suspension::Stored { sent_at, stored_at };
+                target.discard_early_suspension();
             }
         }
     }
@@ -205,7 +263,7 @@ impl Fence {
                     target.contact = Contact::Calling { token };
                 }
             }
-            group.is_complete = group.count_fenced_members(step) >= group.get_quorum_count();
+            group.is_complete = group.is_fenced(step);
             if !group.is_complete && (may_revoke_current || epoch != current_epoch) {
                 group.revoke_silent_members(step);
             }

@@ -249,6 +249,11 @@ impl<P: Clone> Machine<P> {
             Event::RevocationStored { epoch, member } => {
                 self.fence.record_revocation(epoch, member, step.now.time)
             }
+            Event::Suspended {
+                member,
+                sent_at,
+                stored_at,
+            } => self.fence.record_suspension(member, sent_at, stored_at),
             Event::Confirm { round } => {
                 self.reads.last_round = round;
                 match (&mut self.role, &self.head) {

@@ -2,14 +2,17 @@
 //!
 //! Invariants:
 //! - After a promise, a member accepts no entry and grants no lease in that epoch.
-//! - A member grants leases and answers queries only under its bucket lease.
+//! - A member grants leases only under its bucket lease. It answers queries, and makes grants that
+//!   count without the third member, only under its majority lease too.
 //! - Entries are contiguous, and are dropped only once they are in the bucket or their epoch has ended.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use pagefill_format::{Epoch, Txid};
 
-use crate::{Action, Entry, MemberId, READ_LEASE, Reply, Tail, add_clock_margin, machine::Step};
+use crate::{
+    Action, Entry, Grant, MemberId, READ_LEASE, Reply, Tail, add_clock_margin, machine::Step,
+};
 
 /// Stored entries are kept this long, for a standby whose log head is a moment behind.
 const STORED_ENTRY_RETENTION: Duration = Duration::from_secs(1);
@@ -32,7 +35,7 @@ pub(crate) enum Promise {
 struct DeferredReply {
     token: u64,
     entry_count: u64,
-    is_granted: bool,
+    grant: Grant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -204,8 +207,12 @@ impl<P: Clone> Member<P> {
     ) {
         let has_entries = !tail.entries.is_empty();
         self.merge_tail(tail, step);
-        let is_granted = step.now.has_bucket_lease;
-        if is_granted {
+        let grant = match (step.now.has_majority_lease, step.now.has_bucket_lease) {
+            (true, _) => Grant::Majority,
+            (false, true) => Grant::Unanimous,
+            (false, false) => Grant::None,
+        };
+        if grant != Grant::None {
             self.grant_end = step.now.time + add_clock_margin(READ_LEASE);
         }
         if is_replicated {
@@ -214,13 +221,13 @@ impl<P: Clone> Member<P> {
         self.deferred_replies.push(DeferredReply {
             token,
             entry_count: if has_entries { self.logged_count } else { 0 },
-            is_granted,
+            grant,
         });
     }
 
     /// Returns whether this member's vote shows `reader` that no other server has committed.
     pub fn can_vote_for(&self, reader: MemberId, step: &Step<P>) -> bool {
-        step.now.has_bucket_lease && [Promise::None, Promise::To(reader)].contains(&self.promise)
+        step.now.has_majority_lease && [Promise::None, Promise::To(reader)].contains(&self.promise)
     }
 
     /// Promises `candidate` to take no more part in `epoch`, which is no later than this member's.
@@ -241,14 +248,11 @@ impl<P: Clone> Member<P> {
         let (entry_count, persisted_count) = (self.entry_count, self.get_persisted_count());
         let reported_count = self.reported_count.max(self.stored_count);
         let is_due = |reply: &mut DeferredReply| reply.entry_count <= reported_count;
-        for DeferredReply {
-            token, is_granted, ..
-        } in self.deferred_replies.extract_if(.., is_due)
-        {
+        for DeferredReply { token, grant, .. } in self.deferred_replies.extract_if(.., is_due) {
             let reply = Reply::Appended {
                 entry_count,
                 persisted_count,
-                is_granted,
+                grant,
             };
             step.emit(Action::Reply { token, reply });
         }

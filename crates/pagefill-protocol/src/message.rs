@@ -54,13 +54,23 @@ pub enum Request<P> {
     Fence { epoch: Epoch, first_index: u64 },
 }
 
+/// The read lease in a peer's answer. The first two variants have the encoding of a `bool`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Grant {
+    None,
+    /// Made under a majority lease. It counts together with one other member's.
+    Majority,
+    /// Made under a bucket lease alone. It counts only if every member has voted.
+    Unanimous,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply<P> {
     Appended {
         entry_count: u64,
         /// This many entries are on the member's disk or in the bucket.
         persisted_count: u64,
-        is_granted: bool,
+        grant: Grant,
     },
     /// Answers a `Query`.
     Tail(Tail<P>),

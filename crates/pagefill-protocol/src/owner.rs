@@ -10,8 +10,8 @@ use std::time::Duration;
 use pagefill_format::{Position, Slot, Txid};
 
 use crate::{
-    Action, Entry, Group, Head, MAX_IN_FLIGHT_COUNT, MemberId, READ_LEASE, RETRY_DELAY, Reply,
-    Request, machine::Step, member::Member, succession::Sealing,
+    Action, Entry, Grant, Group, Head, MAX_IN_FLIGHT_COUNT, MemberId, READ_LEASE, RETRY_DELAY,
+    Reply, Request, machine::Step, member::Member, succession::Sealing,
 };
 
 /// With a round trip to the store, this keeps the bucket at most 10 s behind.
@@ -55,17 +55,33 @@ struct Link {
     notify_at: Option<Duration>,
     /// The earliest time at which to ask for the entries that the peer has received.
     poll_at: Duration,
-    /// The newest round of reads that began before a call was sent, answered, and granted.
+    /// The newest round of reads that began before a call was sent, and answered.
     sent_round: u64,
     answered_round: u64,
-    granted_round: u64,
+    /// Of its grants that are `Grant::Majority`, and of all its grants.
+    majority_votes: Votes,
+    all_votes: Votes,
+}
+
+/// What a peer's grants prove.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Votes {
+    /// The newest round of reads that began before a granted call was sent.
+    round: u64,
+    lease_end: Duration,
+}
+
+impl Votes {
+    fn record_grant(&mut self, call: &Call) {
+        self.round = self.round.max(call.round);
+        self.lease_end = self.lease_end.max(call.sent_at + READ_LEASE);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Owner {
     pub group: Group,
     links: Vec<Link>,
-    lease_end: Duration,
     /// The peers are asked for a grant until they have been asked in this round of reads.
     renewal_round: u64,
     /// In a replicated epoch, the entries before this index are durable.
@@ -97,12 +113,12 @@ impl Owner {
             poll_at: Duration::ZERO,
             sent_round: 0,
             answered_round: 0,
-            granted_round: 0,
+            majority_votes: Votes::default(),
+            all_votes: Votes::default(),
         };
         Self {
             group,
             links: group.iter_peers().map(create_link).collect(),
-            lease_end: Duration::ZERO,
             renewal_round: 0,
             durable_count: 0,
             sent_count: 0,
@@ -145,26 +161,44 @@ impl Owner {
         }
     }
 
+    /// Returns the best `measure` of the grants that make a quorum with this server's own vote: one
+    /// peer's under majority leases, or every peer's under bucket leases.
+    fn measure_quorum<P, T: Ord>(&self, step: &Step<P>, measure: impl Fn(Votes) -> T) -> Option<T> {
+        let majority = (self.links.iter().map(|link| measure(link.majority_votes)))
+            .max()
+            .filter(|_| step.now.has_majority_lease);
+        let unanimous = (self.links.iter().map(|link| measure(link.all_votes)))
+            .min()
+            .filter(|_| step.now.has_bucket_lease);
+        majority.max(unanimous)
+    }
+
     /// Asks for grants in `round`, unless the lease has more than half of its time left.
     pub fn renew_lease<P>(&mut self, round: u64, step: &Step<P>) {
-        if !step.now.has_bucket_lease || self.lease_end < step.now.time + READ_LEASE / 2 {
+        let lease_end = self.measure_quorum(step, |votes| votes.lease_end);
+        if lease_end < Some(step.now.time + READ_LEASE / 2) {
             self.renewal_round = round;
         }
     }
 
     /// Returns the newest round, up to `last_round`, after whose start no successor had committed.
     pub fn find_confirmed_round<P>(&self, last_round: u64, step: &Step<P>) -> u64 {
-        let granted_rounds = || self.links.iter().map(|link| link.granted_round);
-        let round_with_own_vote = match step.now.has_bucket_lease {
-            true if self.links.is_empty() || step.now.time < self.lease_end => Some(last_round),
-            true => granted_rounds().max(),
-            false => granted_rounds().min().filter(|_| self.group.has_witness()),
+        let find_round = |votes: Votes| match step.now.time < votes.lease_end {
+            true => last_round,
+            false => votes.round,
         };
+        let round_with_own_vote = match self.links.is_empty() {
+            true => step.now.has_bucket_lease.then_some(last_round),
+            false => self.measure_quorum(step, find_round),
+        };
+        let round_of_peers = (self.links.iter().map(|link| link.majority_votes.round))
+            .min()
+            .filter(|_| self.group.has_witness());
         // No seal of a replicated epoch is written before some member has promised or restarted.
         let unanimous_round = (self.links.iter().map(|link| link.answered_round))
             .min()
             .filter(|_| self.group.is_replicated);
-        round_with_own_vote.max(unanimous_round).unwrap_or(0)
+        (round_with_own_vote.max(round_of_peers).max(unanimous_round)).unwrap_or(0)
     }
 
     /// Returns the newest round at whose start no successor had executed a write. Before its seal
@@ -194,7 +228,7 @@ impl Owner {
             let Some(&Reply::Appended {
                 entry_count,
                 persisted_count,
-                is_granted,
+                grant,
             }) = reply
             else {
                 link.retry_at = Some(now + RETRY_DELAY);
@@ -207,9 +241,11 @@ impl Owner {
             link.progress = link.progress.max(call.progress);
             link.answered_round = link.answered_round.max(call.round);
             link.retry_at = None;
-            if is_granted {
-                link.granted_round = link.granted_round.max(call.round);
-                self.lease_end = self.lease_end.max(call.sent_at + READ_LEASE);
+            if grant != Grant::None {
+                link.all_votes.record_grant(&call);
+            }
+            if grant == Grant::Majority {
+                link.majority_votes.record_grant(&call);
             }
         }
     }

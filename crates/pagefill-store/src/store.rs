@@ -253,6 +253,19 @@ impl Store {
             .await
     }
 
+    /// Overwrites an object with random bytes, and returns their version. Each attempt has its own,
+    /// so once that version has been overwritten, no late attempt restores it.
+    pub async fn put_nonce(&self, key: &str, priority: Priority) -> Result<Version, StoreError> {
+        let size = size_of::<u128>() as u64;
+        Request::new(&self.client, Operation::Put, key, size, priority)?
+            .execute(|attempt| async move {
+                let bytes = Bytes::from_owner(fastrand::u128(..).to_le_bytes());
+                let result = attempt.write_object(bytes, PutMode::Overwrite).await?;
+                result.ok_or_else(describe_conflict)
+            })
+            .await
+    }
+
     /// Writes an object unless it exists. After an error the outcome is unknown.
     pub async fn create(
         &self,

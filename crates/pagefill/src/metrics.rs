@@ -11,7 +11,7 @@ const DURATION_BUCKETS: [f64; 17] = [
     600.0,
 ];
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
-const RARE_EVENT_COUNTERS: [&str; 15] = [
+const RARE_EVENT_COUNTERS: [&str; 16] = [
     "pagefill_abandoned_transactions_total",
     "pagefill_accepted_data_losses_total",
     "pagefill_collection_failures_total",
@@ -20,6 +20,7 @@ const RARE_EVENT_COUNTERS: [&str; 15] = [
     "pagefill_damaged_local_pages_total",
     "pagefill_evicted_pages_total",
     "pagefill_idle_closures_total",
+    "pagefill_majority_lease_lapses_total",
     "pagefill_missed_deadlines_total",
     "pagefill_missed_pages_total",
     "pagefill_planned_moves_total",

@@ -30,6 +30,8 @@ const fn create_plan(peer_count: usize, is_replicated: bool) -> Plan {
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub(crate) clock_rates: Vec<u32>,
+    /// The hosts that run `0fdca77`.
+    pub(crate) earlier_release_hosts: Vec<usize>,
     pub(crate) first_plan: Plan,
     /// How many writes the first owner has committed when the execution begins.
     pub(crate) first_write_count: u8,
@@ -38,6 +40,8 @@ pub struct Bounds {
     pub(crate) readers: Vec<usize>,
     pub(crate) sealers: Vec<usize>,
     pub(crate) seals: Vec<(SealMode, Plan)>,
+    /// If set, this host releases the tenant without a write, and no other seals before that.
+    pub(crate) releasing_host: Option<usize>,
     pub(crate) restarted_hosts: Vec<usize>,
     pub(crate) restarts: Vec<Restart>,
     /// The duration of each of `limits.waits`.
@@ -52,6 +56,7 @@ impl Bounds {
         planted_bug: Option<PlantedBug>,
     ) -> Result<(World, Self), Violation> {
         let mut world = World::new(&self.clock_rates, None);
+        world.use_earlier_release(&self.earlier_release_hosts);
         world.acquire_ownership(0, self.first_plan)?;
         (0..self.first_write_count).try_for_each(|_| world.commit_write(0))?;
         let lease_end = Duration::from_millis(SHORT_WAIT_MS);
@@ -77,6 +82,7 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
     ] {
         let base = Bounds {
             clock_rates: vec![1000; 4],
+            earlier_release_hosts: Vec::new(),
             first_plan: plan,
             first_write_count: 1,
             limits: Counts {
@@ -88,6 +94,7 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
             readers: Vec::new(),
             sealers: vec![1],
             seals: vec![(WithCommit, ALONE)],
+            releasing_host: None,
             restarted_hosts: vec![0, 1, 2],
             restarts: vec![Restart::PowerLoss, Restart::EmptyDisk, Restart::OldDisk],
             wait_ms: SHORT_WAIT_MS,
@@ -141,6 +148,12 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
         });
         add("LEVEL-deletion", &[1], &|bounds| {
             (bounds.sealers, bounds.seals) = (vec![0, 1], vec![(Final, Plan::Deletion)]);
+        });
+        // The owner releases the tenant, and a server outside the group reopens it for a write.
+        add("LEVEL-idle-closure", &[1], &|bounds| {
+            (bounds.sealers, bounds.limits.seals) = (vec![0, 3], 2);
+            bounds.seals = vec![(Final, Plan::Release), (Immediate, ALONE)];
+            bounds.releasing_host = Some(0);
         });
         add("LEVEL-change-of-level", &[], &|bounds| {
             (bounds.sealers, bounds.seals) = (vec![0], vec![(Immediate, other_plan)]);

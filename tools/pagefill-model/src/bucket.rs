@@ -1,4 +1,4 @@
-//! The bucket: create-if-absent log slots and revocations. Nothing is collected.
+//! The bucket: create-if-absent log slots, revocations and tokens. Nothing is collected.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -92,6 +92,8 @@ pub struct Bucket {
     /// The records at later positions than the end of the log.
     later_records: BTreeMap<Position, Record>,
     pub revocations: BTreeSet<(MemberId, Epoch)>,
+    /// The members whose last token has been overwritten.
+    pub suspensions: BTreeSet<MemberId>,
 }
 
 impl Default for Bucket {
@@ -110,6 +112,7 @@ impl Default for Bucket {
             prefixes: vec![LogPrefix { head, database }.into()],
             later_records: BTreeMap::new(),
             revocations: BTreeSet::new(),
+            suspensions: BTreeSet::new(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use pagefill_format::Txid;
-use pagefill_protocol::{Action, Event, Now, Reply, Request};
+use pagefill_protocol::{Action, Event, Grant, Now, Reply, Request};
 
 use crate::{
     bucket::{Bucket, Write},
@@ -19,6 +19,18 @@ pub enum PlantedBug {
     UnfencedOldGroup,
     /// Rule 2: a member votes after its bucket lease has ended
     VoteWithoutLease,
+    /// Rule 3: two members confirm a read after their majority leases have ended
+    VoteWithoutMajorityLease,
+    /// Rule 3: a grant under the bucket lease alone counts without the third member
+    UnanimousGrantForMajority,
+    /// Rule 3: a new token counts at once
+    UndelayedToken,
+    /// Rule 4: a suspension counts however long before the revocation it was sent
+    EarlySuspension,
+    /// Rule 4: the wait after a suspension begins when that is sent
+    UnstoredSuspension,
+    /// Rule 4: a server of `0fdca77`, which has no token, counts as suspended
+    SuspendedEarlierRelease,
     /// Rule 2: an owner ships an entry that no peer has
     UnannouncedCommit,
     /// Rule 3: a promise does not report the last grant
@@ -41,6 +53,8 @@ pub enum PlantedBug {
     SealWithoutTail,
     /// Rule 8: a free slot confirms an outsider's read in a replicated epoch
     TrustFreeSlot,
+    /// Rule 8: the owner of an idle tenant releases it before its group is fenced
+    UnfencedClosure,
     /// Rule 9: a seal that has lost its slot to a commit is repeated with that commit's entries
     RepeatedEntries,
 }
@@ -50,6 +64,25 @@ impl PlantedBug {
         match (self, event) {
             (Self::UnfencedOldGroup, Event::Head(head)) => head.unfenced_groups.clear(),
             (Self::VoteWithoutLease, _) => now.has_bucket_lease = true,
+            (Self::VoteWithoutMajorityLease, _) => now.has_majority_lease = now.has_bucket_lease,
+            (
+                Self::UnanimousGrantForMajority,
+                Event::Reply {
+                    reply:
+                        Some(Reply::Appended {
+                            grant: grant @ Grant::Unanimous,
+                            ..
+                        }),
+                    ..
+                },
+            ) => *grant = Grant::Majority,
+            (Self::EarlySuspension, Event::Suspended { sent_at, .. }) => *sent_at = Duration::MAX,
+            (
+                Self::UnstoredSuspension,
+                Event::Suspended {
+                    sent_at, stored_at, ..
+                },
+            ) => *stored_at = *sent_at,
             (
                 Self::UnreportedGrant,
                 Event::Reply {

@@ -1,6 +1,6 @@
 //! The steps of an execution, and which of them a state allows.
 
-use pagefill_protocol::{BUCKET_LEASE, SealMode};
+use pagefill_protocol::{BUCKET_LEASE, MAJORITY_LEASE, SealMode};
 
 use crate::{Bounds, World, server::Server, task::TaskKind};
 
@@ -39,6 +39,7 @@ pub enum Operation {
     Tick,
     /// Lists its revocations, which renews its bucket lease.
     RenewLease,
+    RenewMajorityLease,
     /// Reads one more record of the log. A closed tenant opens at the log's end or one record before.
     ReadRecord,
     ReadLog,
@@ -116,8 +117,15 @@ impl World {
         if server.wake_at.is_some_and(|wake_at| wake_at <= time) {
             add(Operation::Tick);
         }
-        if server.bucket_lease_end <= time + BUCKET_LEASE / 2 {
+        let majority_lease = server.majority_lease.as_ref();
+        let listing_due_at = majority_lease.and_then(|lease| lease.get_listing_due_time());
+        if server.bucket_lease_end <= time + BUCKET_LEASE / 2
+            || listing_due_at.is_some_and(|due_at| due_at <= time)
+        {
             add(Operation::RenewLease);
+        }
+        if majority_lease.is_some_and(|lease| lease.get_end() <= time + MAJORITY_LEASE / 2) {
+            add(Operation::RenewMajorityLease);
         }
         if (server.record_count).is_some_and(|count| count < self.bucket.count_records()) {
             add(Operation::ReadLog);
@@ -139,14 +147,22 @@ impl World {
         if is_open && is_reader && counts.reads < limits.reads {
             add(Read);
         }
-        if server.is_active && counts.writes < limits.writes {
+        let is_idle = bounds.releasing_host == Some(host_index);
+        if server.is_active && !is_idle && counts.writes < limits.writes {
             add(Write { is_resident: true });
             if bounds.has_large_writes {
                 add(Write { is_resident: false });
             }
         }
         if is_open && is_sealer && !status.is_sealing && counts.seals < limits.seals {
-            (bounds.seals.iter()).for_each(|&(mode, plan)| add(Seal(mode, plan)));
+            let is_released = self.bucket.get_log().head.group.is_none();
+            let is_allowed = |plan| match bounds.releasing_host {
+                None => true,
+                Some(host) if host == host_index => plan == Plan::Release && !is_released,
+                Some(_) => plan != Plan::Release && is_released,
+            };
+            let seals = bounds.seals.iter().filter(|(_, plan)| is_allowed(*plan));
+            seals.for_each(|&(mode, plan)| add(Seal(mode, plan)));
         }
         if status.is_tail_missing && self.is_tail_lost() {
             add(AcceptLoss);

@@ -1,5 +1,7 @@
 //! Messages and I/O in flight. Each may wait for any time, or for ever.
 
+use std::time::Duration;
+
 use pagefill_format::{Epoch, Position};
 use pagefill_protocol::{MemberId, Reply, Request};
 
@@ -45,6 +47,15 @@ pub enum Work {
         epoch: Epoch,
         member: MemberId,
     },
+    /// `sent_at` is on the origin's clock.
+    Suspend {
+        member: MemberId,
+        sent_at: Duration,
+    },
+    SuspendResult {
+        member: MemberId,
+        sent_at: Duration,
+    },
 }
 
 /// Names a task in a way that survives the removal of unrelated steps from an execution.
@@ -59,6 +70,8 @@ pub enum TaskKind {
     ProbeResult,
     Revoke(u64),
     RevokeResult(u64),
+    Suspend(u64),
+    SuspendResult(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,6 +93,8 @@ impl Task {
             Work::ProbeResult { .. } => TaskKind::ProbeResult,
             Work::Revoke { member, .. } => TaskKind::Revoke(member.0),
             Work::RevokeResult { member, .. } => TaskKind::RevokeResult(member.0),
+            Work::Suspend { member, .. } => TaskKind::Suspend(member.0),
+            Work::SuspendResult { member, .. } => TaskKind::SuspendResult(member.0),
         };
         (self.origin.0, kind)
     }
@@ -88,7 +103,11 @@ impl Task {
     pub fn is_local(&self) -> bool {
         !matches!(
             self.work,
-            Work::Request { .. } | Work::Put { .. } | Work::Claim { .. } | Work::Revoke { .. }
+            Work::Request { .. }
+                | Work::Put { .. }
+                | Work::Claim { .. }
+                | Work::Revoke { .. }
+                | Work::Suspend { .. }
         )
     }
 }

@@ -137,8 +137,12 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         Restart::OldDisk,
     ];
     restarts.retain(|_| rng.bool());
+    let mut earlier_release_hosts = hosts.clone();
+    let is_upgrading = rng.u8(..4) == 0;
+    earlier_release_hosts.retain(|_| is_upgrading && rng.bool());
     Bounds {
         clock_rates: hosts.iter().map(|_| choose(rng, &CLOCK_RATES)).collect(),
+        earlier_release_hosts,
         first_plan: choose(rng, plans),
         first_write_count: rng.u8(..3),
         limits: Counts {
@@ -153,11 +157,26 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         readers: hosts.clone(),
         sealers: hosts.clone(),
         seals,
+        releasing_host: None,
         restarted_hosts: hosts,
         restarts,
         wait_ms: 0,
         has_large_writes: rng.u8(..4) == 0,
     }
+}
+
+/// Returns bounds in which only `survivor`, a member of the first group, seals. The other two read.
+fn draw_bounds_for_survivor(rng: &mut Rng, survivor: usize) -> Bounds {
+    let mut bounds = draw_bounds(rng);
+    bounds.first_plan = choose(rng, &[BUCKET, REPLICATED]);
+    bounds.readers = (0..3).filter(|host| *host != survivor).collect();
+    (bounds.sealers, bounds.seals) = (vec![survivor], vec![(SealMode::Immediate, ALONE)]);
+    (
+        bounds.limits.seals,
+        bounds.limits.restarts,
+        bounds.limits.closes,
+    ) = (1, 0, 0);
+    bounds
 }
 
 /// Chooses steps. Each walk has its own rates, and in turn stalls some hosts, links and devices.
@@ -170,6 +189,8 @@ struct Scheduler {
     stall: (f64, u64),
     /// Bit masks of the hosts on one side of a partition, and of those that cannot reach the bucket.
     partition: (u8, u8),
+    /// If set, this host stays alone on its side.
+    survivor: Option<usize>,
 }
 
 /// Returns the hosts, links and devices that `step` needs, as arbitrary distinct numbers.
@@ -184,6 +205,7 @@ fn get_resources(step: Step) -> [u64; 2] {
                 TaskKind::Put | TaskKind::Claim => 4000,
                 TaskKind::Probe | TaskKind::ProbeResult => 5000,
                 TaskKind::Revoke(_) | TaskKind::RevokeResult(_) => 6000,
+                TaskKind::Suspend(_) | TaskKind::SuspendResult(_) => 6500,
             };
             match kind {
                 TaskKind::RequestTo(peer) | TaskKind::ReplyFrom(peer) => {
@@ -193,6 +215,7 @@ fn get_resources(step: Step) -> [u64; 2] {
             }
         }
         Step::Host(host, Operation::RenewLease) => [7000 + host as u64; 2],
+        Step::Host(host, Operation::RenewMajorityLease) => [7500 + host as u64; 2],
         Step::Host(host, Operation::ReadLog | Operation::ReadRecord) => [8000 + host as u64; 2],
         Step::Host(host, _) => [9000 + host as u64; 2],
         Step::Wait(_) => [0; 2],
@@ -216,8 +239,15 @@ impl Scheduler {
             change_probability: choose(&mut rng, &[0.01, 0.03, 0.1]),
             stall: (0.0, 0),
             partition: (side, side),
+            survivor: None,
             rng,
         }
+    }
+
+    /// Cuts `survivor` off from the other hosts. All reach the bucket, so only leases can fence them.
+    fn isolate_survivor(&mut self, survivor: usize) {
+        (self.partition, self.survivor) = ((1 << survivor, 0), Some(survivor));
+        self.rates = [0.1, 0.1, 0.5, 0.0, 0.0, 0.0, 0.3];
     }
 
     fn is_store_unreachable(&self, step: Step) -> bool {
@@ -233,7 +263,10 @@ impl Scheduler {
             },
             Step::Host(
                 host,
-                Operation::RenewLease | Operation::ReadLog | Operation::ReadRecord,
+                Operation::RenewLease
+                | Operation::RenewMajorityLease
+                | Operation::ReadLog
+                | Operation::ReadRecord,
             ) => contains(without_bucket, host as u64 * IDS_PER_HOST),
             _ => false,
         }
@@ -270,9 +303,20 @@ impl Scheduler {
                 self.rng.u64(..),
             );
         }
-        if self.rng.f64() < self.change_probability / 2.0 {
+        if self.survivor.is_none() && self.rng.f64() < self.change_probability / 2.0 {
             let side = choose(&mut self.rng, &[0, u8::MAX, u8::MAX]) & self.rng.u8(..);
             self.partition = (side, side & (self.rng.u8(..) | self.rng.u8(..)));
+        }
+        if let Some(survivor) = self.survivor {
+            // The other hosts would find the survivor's seal in the log, and stop reading.
+            steps.retain(|step| match *step {
+                Step::Host(
+                    host,
+                    Operation::ReadLog | Operation::ReadRecord | Operation::Write { .. },
+                ) => host == survivor || world.servers[host].record_count.is_none(),
+                Step::Run(TaskId { kind, .. }) => kind != TaskKind::Probe,
+                _ => true,
+            });
         }
         // Most waits end exactly at a timer, where a margin that is too small shows.
         let any_delay = 3e6f64.powf(self.rng.f64().sqrt()) as u64;
@@ -324,7 +368,13 @@ impl Walk {
 /// Returns the walk of `seed` if it fails, or the violation that precedes its first state.
 fn find_failure(seed: u64, planted_bug: Option<PlantedBug>) -> Option<Result<Walk, Violation>> {
     let mut rng = Rng::with_seed(seed);
-    let (first_state, bounds) = match draw_bounds(&mut rng).create_world(planted_bug) {
+    // Other walks rarely keep two members running through a whole fence that they do not see.
+    let survivor = (rng.u8(..4) == 0).then(|| rng.usize(..3));
+    let bounds = match survivor {
+        Some(survivor) => draw_bounds_for_survivor(&mut rng, survivor),
+        None => draw_bounds(&mut rng),
+    };
+    let (first_state, bounds) = match bounds.create_world(planted_bug) {
         Ok(start) => start,
         Err(violation) => return Some(Err(violation)),
     };
@@ -338,9 +388,9 @@ fn find_failure(seed: u64, planted_bug: Option<PlantedBug>) -> Option<Result<Wal
         steps: Vec::new(),
         successor,
     };
-    walk.take_steps(Scheduler::new(rng))
-        .is_err()
-        .then_some(Ok(walk))
+    let mut scheduler = Scheduler::new(rng);
+    survivor.inspect(|survivor| scheduler.isolate_survivor(*survivor));
+    walk.take_steps(scheduler).is_err().then_some(Ok(walk))
 }
 
 /// Runs the walks of `seeds` in parallel, and returns the lowest seed that fails.

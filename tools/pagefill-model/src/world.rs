@@ -7,7 +7,7 @@ use std::{
 };
 
 use pagefill_format::{Epoch, Position, Txid};
-use pagefill_protocol::{BUCKET_LEASE, Entry, Event, Group, MemberId, Reply, Request};
+use pagefill_protocol::{BUCKET_LEASE, Entry, Event, Group, MemberId, Reply, Request, SealMode};
 
 use crate::{
     PlantedBug, Step, Violation,
@@ -259,6 +259,18 @@ impl World {
             Work::RevokeResult { epoch, member } => {
                 self.send_event(host_index, Event::RevocationStored { epoch, member })?
             }
+            Work::Suspend { member, sent_at } => {
+                self.bucket.suspensions.insert(member);
+                self.add_task(origin, Work::SuspendResult { member, sent_at });
+            }
+            Work::SuspendResult { member, sent_at } => {
+                let event = Event::Suspended {
+                    member,
+                    sent_at,
+                    stored_at: self.servers[host_index].read_clock(self.time),
+                };
+                self.send_event(host_index, event)?
+            }
         }
         Ok(())
     }
@@ -308,7 +320,9 @@ impl World {
         }
         let keeps_id = self.planted_bug == Some(PlantedBug::RestartKeepsVote);
         let id = MemberId(previous.id.0 + u64::from(!keeps_id));
-        self.servers[host_index] = Server::new(id, previous.clock_rate).into();
+        let mut server = Server::new(id, previous.clock_rate);
+        (server.majority_lease).take_if(|_| previous.majority_lease.is_none());
+        self.servers[host_index] = server.into();
         self.tasks
             .retain(|task| task.origin != previous.id || !task.is_local());
     }
@@ -322,9 +336,33 @@ impl World {
         for (_, epoch) in revocations.collect::<Vec<_>>() {
             self.send_event(host_index, Event::Revoked(epoch))?;
         }
-        let lease_end = self.servers[host_index].read_clock(self.time) + BUCKET_LEASE;
-        self.get_server_mut(host_index).bucket_lease_end = lease_end;
+        let time = self.servers[host_index].read_clock(self.time);
+        let server = self.get_server_mut(host_index);
+        server.bucket_lease_end = time + BUCKET_LEASE;
+        (server.majority_lease.iter_mut()).for_each(|lease| lease.record_listing(time));
         Ok(())
+    }
+
+    /// Reads the token of `host_index`, and writes a new one if it has been overwritten.
+    fn renew_majority_lease(&mut self, host_index: usize) {
+        let server = Arc::make_mut(&mut self.servers[host_index]);
+        let time = server.read_clock(self.time);
+        let lease = (server.majority_lease.as_mut()).expect("the server has a token");
+        if self.bucket.suspensions.remove(&server.id) {
+            lease.record_read(&(), None, time);
+            lease.record_token((), time);
+            if self.planted_bug == Some(PlantedBug::UndelayedToken) {
+                lease.record_listing(Duration::MAX);
+            }
+        }
+        lease.record_read(&(), Some(&()), time);
+    }
+
+    /// Makes the servers of `host_indexes`, which have taken no step, those of `0fdca77`.
+    pub(crate) fn use_earlier_release(&mut self, host_indexes: &[usize]) {
+        for &host_index in host_indexes {
+            self.get_server_mut(host_index).majority_lease = None;
+        }
     }
 
     fn perform_operation(
@@ -343,6 +381,10 @@ impl World {
         let event = match operation {
             Operation::Tick => Event::Tick,
             Operation::RenewLease => return self.renew_lease(host_index),
+            Operation::RenewMajorityLease => {
+                self.renew_majority_lease(host_index);
+                return Ok(());
+            }
             Operation::ReadRecord => {
                 let count = server
                     .record_count
@@ -404,6 +446,10 @@ impl World {
                 self.get_server_mut(host_index)
                     .seals
                     .insert(nonce, successor);
+                let mode = match (plan, self.planted_bug) {
+                    (Plan::Release, Some(PlantedBug::UnfencedClosure)) => SealMode::Immediate,
+                    _ => mode,
+                };
                 Event::Seal { epoch, nonce, mode }
             }
             Operation::AcceptLoss => {

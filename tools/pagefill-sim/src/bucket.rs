@@ -85,6 +85,8 @@ pub struct Bucket {
     /// By incarnation, the host of each process and when it first listed its notices.
     process_starts: Mutex<BTreeMap<u64, (usize, Duration)>>,
     request_count: Mutex<u64>,
+    /// Those of `request_count` that renew a majority lease.
+    token_read_count: Mutex<u64>,
     rate_limit: Mutex<Option<RateLimit>>,
     /// The host that last wrote a log record, which is probably an owner.
     pub last_log_writer: Mutex<Option<usize>>,
@@ -111,6 +113,10 @@ impl Bucket {
 
     pub fn get_request_count(&self) -> u64 {
         *self.request_count.lock()
+    }
+
+    pub fn get_token_read_count(&self) -> u64 {
+        *self.token_read_count.lock()
     }
 
     pub fn find_process_start(&self, incarnation: u64) -> Option<(usize, Duration)> {
@@ -184,6 +190,8 @@ impl Bucket {
         key: &str,
     ) -> Option<(StoreFault, Duration)> {
         let host_index = host_index?;
+        *self.token_read_count.lock() +=
+            u64::from(method == "store GET" && key.starts_with("leases-"));
         if !self.admit_request() {
             return Some((StoreFault::Throttled, Duration::ZERO));
         }

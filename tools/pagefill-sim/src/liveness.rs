@@ -24,7 +24,9 @@ const COMPACTION_PERIOD: Duration = Duration::from_secs(200);
 const MEASUREMENT_PERIOD: Duration = Duration::from_secs(20);
 const MAX_IDLE_SERVER_BYTES: usize = 2 << 20;
 const MAX_IDLE_TENANT_BYTES: usize = 1 << 20;
+/// Apart from the reads of the majority lease's token.
 const MAX_IDLE_STORE_REQUESTS_PER_SECOND: u64 = 4;
+const MAX_TOKEN_READS_PER_SECOND: u64 = 7;
 /// The manifest, boot pack, registry entry and the like.
 const MAX_FIXED_OBJECT_COUNT: usize = 6;
 
@@ -93,9 +95,17 @@ async fn check_object_counts(cluster: &Cluster, server: &Server) -> Result<()> {
 pub async fn check_idle_resources(cluster: &Cluster, servers: &[Server]) -> Result<()> {
     sleep(COMPACTION_PERIOD).await;
     let first_request_count = cluster.bucket.get_request_count();
+    let first_token_read_count = cluster.bucket.get_token_read_count();
     sleep(MEASUREMENT_PERIOD).await;
-    let request_rate = (cluster.bucket.get_request_count() - first_request_count)
-        .div_ceil(MEASUREMENT_PERIOD.as_secs() * servers.len() as u64);
+    let server_seconds = MEASUREMENT_PERIOD.as_secs() * servers.len() as u64;
+    let token_read_count = cluster.bucket.get_token_read_count() - first_token_read_count;
+    ensure!(
+        token_read_count <= MAX_TOKEN_READS_PER_SECOND * server_seconds,
+        "busy while idle: {token_read_count} token reads in {server_seconds} server seconds, more than {MAX_TOKEN_READS_PER_SECOND} a second"
+    );
+    let request_rate =
+        (cluster.bucket.get_request_count() - first_request_count - token_read_count)
+            .div_ceil(server_seconds);
     let tenant_count = cluster.tenants.lock().len() + cluster.unaudited_tenant_count.load(Relaxed);
     record_maximum("idle store requests per second", request_rate);
     // With a retention of seconds, each tenant's owner also collects every few seconds.

@@ -25,6 +25,7 @@ use crate::{
     },
     process::{Process, repair_budget::BackgroundPermit},
     replication::{
+        Replication,
         owner::{DURABILITY_TIMEOUT, Owner},
         replica::Replica,
         replica_table::ReplicaTable,
@@ -41,23 +42,31 @@ const REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
 /// An owner that reaches neither peer may be the one that is cut off, so without a waiting request
 /// it gives its standby this long to take over.
 const ISOLATION_DELAY: Duration = Duration::from_secs(5);
+/// With a waiting request, two peers that are both unresponsive are replaced after this plus the jitter margin.
+const MAJORITY_LOSS_TIMEOUT: Duration = Duration::from_millis(100);
+const WAITING_REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The store counts as writable for this long after a test write, which covers the choice of a group.
 const WRITE_CHECK_VALIDITY: Duration = Duration::from_secs(2);
 /// How long a draining server waits for each owner to replace it.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(new)]
+#[allow(clippy::too_many_arguments, reason = "one for each dependency")]
 pub(crate) struct GroupChanges {
     process: Arc<Process>,
     registry: Arc<Registry>,
     peers: Arc<Peers>,
     replicas: Arc<ReplicaTable>,
+    replication: Arc<Replication>,
     router: Arc<Router>,
     selector: Arc<GroupSelector>,
     store_access: Arc<StoreAccess>,
     /// The waits of healthy groups for a reason to replace a peer, keyed by incarnation.
     #[new(default)]
     replacement_waits: SingleFlight<u64>,
+    /// Their waits for a peer to miss a ping for `MAJORITY_LOSS_TIMEOUT`.
+    #[new(default)]
+    unresponsive_waits: SingleFlight<u64>,
 }
 
 impl GroupChanges {
@@ -139,6 +148,38 @@ impl GroupChanges {
         .await;
     }
 
+    /// Returns once a request waits, and both peers of `current` have an outage. It sends no ping
+    /// until both have missed one.
+    async fn wait_for_majority_loss(&self, owner: &Owner, replica: &Replica, current: &GroupPeers) {
+        let (Some(standby), Some(witness)) = (&current.standby, &current.witness) else {
+            return std::future::pending().await;
+        };
+        loop {
+            let is_responsive = |peer: &&NodeIdentity| {
+                self.peers.get_unresponsive_duration(peer) < MAJORITY_LOSS_TIMEOUT
+            };
+            if let Some(peer) = current.iter().find(is_responsive) {
+                let create_wait = || {
+                    let (peers, peer) = (self.peers.clone(), peer.clone());
+                    async move { (peers.watch_until_unresponsive(&peer, MAJORITY_LOSS_TIMEOUT)).await }
+                };
+                (self
+                    .unresponsive_waits
+                    .join_call(peer.incarnation, create_wait))
+                .await;
+                continue;
+            }
+            let threshold = MAJORITY_LOSS_TIMEOUT + self.peers.get_jitter_margin();
+            let probe = |peer| Box::pin(self.peers.probe_for_outage(peer, threshold, None));
+            if owner.has_waiting_request(replica)
+                && tokio::join!(biased; probe(standby), probe(witness)) == (None, None)
+            {
+                return (self.replication).prepare_fence([standby.clone(), witness.clone()]);
+            }
+            sleep(WAITING_REQUEST_POLL_INTERVAL).await;
+        }
+    }
+
     /// Sets the tenant's level. When that is `Bucket`, every earlier commit is in the bucket on return.
     pub async fn set_durability(
         &self,
@@ -190,12 +231,14 @@ impl GroupChanges {
             .unwrap_or(Reply::Interrupted)
     }
 
-    /// Returns the peers that may stay, and the most urgent reason for a change.
+    /// Returns the peers that may stay, and the most urgent reason for a change. `outage_threshold`
+    /// is the unresponsive duration from which a peer has failed.
     fn inspect_group(
         &self,
         owner: &Owner,
         replica: &Replica,
         current: &GroupPeers,
+        outage_threshold: Duration,
     ) -> (GroupPeers, Option<ReconfigurationReason>) {
         let mut reason = replica
             .driver
@@ -204,7 +247,9 @@ impl GroupChanges {
             .then_some(ReconfigurationReason::FailedPeer);
         let mut keep_working_peer = |peer: &Option<NodeIdentity>| {
             let peer = peer.as_ref()?;
-            let peer_reason = self.inspect_peer(peer);
+            let has_outage = self.peers.get_unresponsive_duration(peer) >= outage_threshold;
+            let peer_reason = (has_outage.then_some(ReconfigurationReason::FailedPeer))
+                .or(self.inspect_peer(peer));
             reason = reason.max(peer_reason);
             peer_reason.is_none().then(|| peer.clone())
         };
@@ -250,7 +295,8 @@ impl GroupChanges {
             } {
                 let check_due = owner.group_check_due.notified();
                 _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
-                (_, reason) = self.inspect_group(owner, replica, &replica.get_peers());
+                (_, reason) =
+                    self.inspect_group(owner, replica, &replica.get_peers(), FAILURE_TIMEOUT);
             }
         };
         tokio::select! {
@@ -265,6 +311,7 @@ impl GroupChanges {
         let (mut fence_record_due_at, mut improve_at) = (Instant::now(), Instant::now());
         let mut members = self.registry.members.subscribe();
         let (mut writable_at, mut permit) = (None::<Instant>, None);
+        let mut outage_threshold = FAILURE_TIMEOUT;
         loop {
             if epoch.replace(owner.get_epoch()) != epoch {
                 self.router
@@ -287,7 +334,7 @@ impl GroupChanges {
             {
                 owner.submit_empty_entry();
             }
-            let (kept, reason) = self.inspect_group(&owner, &replica, &current);
+            let (kept, reason) = self.inspect_group(&owner, &replica, &current, outage_threshold);
             reason_start = reason.and(
                 reason_start.or_else(|| Some((Instant::now(), self.registry.draw_spread_delay()))),
             );
@@ -384,10 +431,21 @@ impl GroupChanges {
                 }
                 sleep(CHECK_INTERVAL / 10).await;
             }
-            permit = None;
+            (permit, outage_threshold) = (None, FAILURE_TIMEOUT);
             let check_due = owner.group_check_due.notified();
+            // After a change of the group, `current` is out of date.
+            let majority_loss = async {
+                if epoch == Some(owner.get_epoch()) {
+                    (self.wait_for_majority_loss(&owner, &replica, &current)).await;
+                    outage_threshold = MAJORITY_LOSS_TIMEOUT;
+                }
+            };
             if reason.is_some() || has_unfenced_groups || owner.standby_feed.is_move_planned() {
-                _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due).await;
+                tokio::select! {
+                    biased;
+                    _ = timeout_at(self.process.get_next_tick(CHECK_INTERVAL), check_due) => {}
+                    () = majority_loss => {}
+                }
                 continue;
             }
             let is_improvable = may_grow && !self.selector.is_complete_group(&current);
@@ -400,6 +458,7 @@ impl GroupChanges {
             tokio::select! {
                 biased;
                 () = check_due => {}
+                () = majority_loss => {}
                 () = self.wait_for_replacement_reason(current.standby.as_ref()) => {}
                 () = self.wait_for_replacement_reason(current.witness.as_ref()) => {}
                 Ok(()) = later_members.changed(), if is_improvable => {}

@@ -103,6 +103,13 @@ impl OwnerLookups {
         if let Some(reply) = self.replication.find_redirect(tenant, known_route.as_ref()) {
             return Ok(reply);
         }
+        // A router asks the witness only after the owner and the standby.
+        if let Some(group) = known_route.and_then(|route| route.ownership)
+            && let Some(standby) = group.standby
+            && group.witness.as_ref() == Some(&self.process.identity)
+        {
+            self.replication.prepare_fence([group.owner, standby]);
+        }
         let _open_admission = self.admit_open(tenant).await?;
         let open = || self.replication.open_replica(tenant, Priority::Urgent);
         let find_route = async |replica: Arc<Replica>| {

@@ -154,6 +154,11 @@ impl Membership {
         record.client_url.as_deref()
     }
 
+    pub fn find_versions(&self, member: &NodeIdentity) -> Option<VersionRange> {
+        let mut records = self.iter_own_records();
+        Some(records.find(|record| record.identity == *member)?.versions)
+    }
+
     /// Iterates over the listed records of this cluster.
     fn iter_own_records(&self) -> impl Iterator<Item = &MemberRecord> {
         let records = self.listing.iter().map(|(_, record)| record);

@@ -22,6 +22,7 @@ use crate::{
         Listing, MemberRecord, Membership, MembershipStatus, RECORD_PREFIX, format_record_prefix,
     },
     message::envelope::Rejection,
+    version::VersionRange,
 };
 
 /// How long a request waits for the bucket to show whether its sender is a member.
@@ -244,6 +245,11 @@ impl Registry {
     pub fn find_client_url(&self, member: &NodeIdentity) -> Option<String> {
         let membership = self.membership.lock();
         (membership.find_client_url(member.incarnation)).map(str::to_owned)
+    }
+
+    /// Returns the versions that `member` supports, if its record is listed.
+    pub fn find_versions(&self, member: &NodeIdentity) -> Option<VersionRange> {
+        self.membership.lock().find_versions(member)
     }
 
     pub fn get_members(&self) -> Arc<[NodeIdentity]> {

@@ -5,11 +5,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use pagefill_protocol::Grant;
 
 use crate::{
     error::{ErrorCause, ErrorKind},
     message::{
-        Reply,
+        GroupReply, Reply,
         envelope::{Header, MessageFields, Rejection},
         wire::{Message, Response, encode_message},
     },
@@ -51,6 +52,12 @@ pub(super) fn encode_response(mut response: Response, lease_clock: Duration) -> 
         && error.cause == Some(ErrorCause::ResponseLost)
     {
         error.message = LOST_RESPONSE_MESSAGE.to_owned();
+    }
+    // Its owner takes any grant for one that makes a majority.
+    if let Response::Reply(Reply::Group(GroupReply::Appended { grant, .. })) = &mut response
+        && *grant == Grant::Unanimous
+    {
+        *grant = Grant::None;
     }
     encode_message(&(Ok::<_, Rejection>(response), lease_clock))
 }

@@ -104,7 +104,7 @@ impl Node {
             let successor_requests = create!(SuccessorRequests:
                 process, registry, peers, replicas, replication);
             let group_changes = create!(GroupChanges:
-                process, registry, peers, replicas, router, selector, store_access);
+                process, registry, peers, replicas, replication, router, selector, store_access);
             let owner_lookups =
                 create!(OwnerLookups: process, replicas, replication, admission, takeovers);
             let standby_updates = create!(StandbyUpdates: process, registry, peers, handovers);
@@ -167,6 +167,7 @@ impl Node {
         );
         process.spawn(self.successor_requests.clone().run_witness_watch());
         process.spawn(self.lease_renewal.clone().run_bucket_lease());
+        process.spawn(self.lease_renewal.clone().run_majority_lease());
         process.spawn(self.store_access.clone().detect_store_loss());
         process.spawn(self.handovers.clone().watch_owners());
         process.spawn(self.idle_closure.clone().run_closures());

@@ -158,7 +158,7 @@ impl Node {
         let store = &self.process.store;
         (store.run_without_timeouts(store.check_requirements())).await?;
         let register = async {
-            let mark_writer = MarkWriter::open(store, &self.process.identity.id).await?;
+            let (mark_writer, ()) = tokio::try_join!(biased; MarkWriter::open(store, &self.process.identity.id).err_into::<StartError>(), self.lease_renewal.acquire_majority_lease().err_into())?;
             tokio::try_join!(biased; self.keys.record_key_order(), self.registration.register(), self.lease_renewal.renew_bucket_lease(store).err_into())?;
             // A duplicate of this server must be refused before it replaces the log's mark.
             tokio::try_join!(biased; self.settings.join_settings().err_into(), self.replication.open_write_ahead_log(mark_writer).err_into()).map(drop)

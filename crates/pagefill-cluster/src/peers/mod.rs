@@ -186,6 +186,8 @@ impl Peers {
             Some(Response::Reply(Reply::Failed(error))) => Err(error),
             Some(response) => Ok(response),
             None => {
+                // A refused connection ends the call before the wait has sent a ping.
+                self.start_ping(peer, FAILURE_TIMEOUT / 4);
                 Err(ErrorKind::Unavailable
                     .with_message(format!("server {} does not answer", peer.id)))
             }

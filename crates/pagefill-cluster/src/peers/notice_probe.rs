@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::peers::{Peers, failure_detector::FAILURE_TIMEOUT};
 
-/// A server of any version empties its revocation prefix every 0.8 s.
+/// A server of any version empties its revocation prefix at least every 1.4 s.
 const NOTICE_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Peers {

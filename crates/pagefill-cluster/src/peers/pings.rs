@@ -254,6 +254,15 @@ impl Peers {
         self.unresponsive_waits.join_call(key, create_wait).await;
     }
 
+    /// Like `wait_until_unresponsive`, but relies on the pings of other callers.
+    pub async fn watch_until_unresponsive(&self, peer: &NodeIdentity, threshold: Duration) {
+        let mut health = self.watch_health(peer);
+        let is_unresponsive = |health: &PeerHealth| health.unresponsive_duration >= threshold;
+        while health.wait_for(is_unresponsive).await.is_err() {
+            health = self.watch_health(peer);
+        }
+    }
+
     /// Returns true if `peer` reaches `threshold` without a reply within `delay`. Otherwise pings it,
     /// unless a ping started less than `max_ping_age` ago.
     async fn wait_or_ping(

@@ -1,6 +1,6 @@
 //! This server process: its identity, options, store and life cycle. Every subsystem has it.
 
-mod bucket_lease;
+pub(crate) mod bucket_lease;
 pub(crate) mod data_directory;
 pub(crate) mod repair_budget;
 pub(crate) mod speed_probe;

@@ -1,4 +1,4 @@
-//! Renews the bucket lease, under which a server votes in its replica groups.
+//! Renews the bucket lease and the majority lease, under which a server votes in its replica groups.
 //!
 //! A server lists its notices in the bucket, and the lease lasts while that listing is recent. So a
 //! successor that cannot reach a member writes a revocation there, and waits for the lease to end.
@@ -20,12 +20,20 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::{
     error::StartError,
     membership::registry::Registry,
-    process::Process,
+    process::{
+        Process,
+        bucket_lease::{TOKEN_PREFIX_COUNT, format_token_key, format_token_prefix},
+    },
     replication::{Replication, owner::DURABILITY_TIMEOUT, replica_table::ReplicaTable},
     routing::Router,
 };
 
-const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(800);
+const MIN_LISTING_INTERVAL: Duration = Duration::from_millis(800);
+/// It applies while the store is fast. The listings that it saves pay for the reads of the token.
+const MAX_LISTING_INTERVAL: Duration = Duration::from_millis(1400);
+/// Half of the time that `MAX_LISTING_INTERVAL` leaves for a listing.
+const FAST_LISTING_DURATION: Duration = Duration::from_millis(200);
+const TOKEN_READ_INTERVAL: Duration = Duration::from_millis(150);
 /// A notice that its process has not deleted in this time is deleted by another server.
 const NOTICE_RETENTION: Duration = Duration::from_secs(14 * 86_400);
 /// After this long without a lease a process may have missed a revocation, so it never votes again.
@@ -108,11 +116,21 @@ impl LeaseRenewal {
         Ok(())
     }
 
-    /// Deletes the notices of processes that have ended, or that will end if they ever run again.
-    async fn delete_expired_notices(&self) -> Result<(), StoreError> {
+    /// Gives a process that has not registered yet its majority lease.
+    pub async fn acquire_majority_lease(&self) -> Result<(), StoreError> {
+        let key = format_token_key(self.process.identity.incarnation);
+        (self
+            .process
+            .bucket_lease
+            .put_first_token(&self.process.store, &key))
+        .await
+    }
+
+    /// Deletes the objects under `prefix` of processes that have ended, or that will end if they ever
+    /// run again. A running process replaces its token.
+    async fn delete_expired_objects(&self, prefix: &str) -> Result<(), StoreError> {
         let now = UNIX_EPOCH + Duration::from_millis(self.process.store.get_unix_time_ms());
-        let mut pages =
-            (self.process.store).list_pages(Notice::PREFIX, None, Priority::Maintenance);
+        let mut pages = (self.process.store).list_pages(prefix, None, Priority::Maintenance);
         while let Some(page) = pages.try_next().await? {
             let expired =
                 (page.into_iter()).filter(|entry| entry.modified + NOTICE_RETENTION < now);
@@ -129,24 +147,50 @@ impl LeaseRenewal {
         loop {
             sleep(add_jitter(NOTICE_COLLECTION_INTERVAL)).await;
             // On average one member does it in each interval.
-            if fastrand::usize(..self.registry.get_members().len()) == 0
-                && let Err(error) = self.delete_expired_notices().await
-            {
-                tracing::warn!(%error, "cannot delete the notices of ended processes");
+            if fastrand::usize(..self.registry.get_members().len()) > 0 {
+                continue;
+            }
+            let token_prefixes = (0..TOKEN_PREFIX_COUNT).map(format_token_prefix);
+            for prefix in token_prefixes.chain([Notice::PREFIX.to_owned()]) {
+                if let Err(error) = self.delete_expired_objects(&prefix).await {
+                    tracing::warn!(%error, prefix, "cannot delete the objects of ended processes");
+                }
             }
         }
     }
 
     pub async fn run_bucket_lease(self: Arc<Self>) {
         loop {
-            let next_poll = Instant::now() + NOTICE_POLL_INTERVAL;
+            let sent_at = Instant::now();
             if let Err(error) = self
                 .renew_bucket_lease(&self.process.bucket_lease.store)
                 .await
             {
                 tracing::warn!(%error, "cannot renew the bucket lease");
             }
-            sleep_until(next_poll).await;
+            let is_fast = sent_at.elapsed() < FAST_LISTING_DURATION;
+            let mut interval = MIN_LISTING_INTERVAL;
+            sleep_until(sent_at + interval).await;
+            while is_fast
+                && interval < MAX_LISTING_INTERVAL
+                && self.process.bucket_lease.is_live()
+                && self.process.bucket_lease.has_majority_lease()
+            {
+                interval += FAST_LISTING_DURATION;
+                sleep_until(sent_at + interval).await;
+            }
+        }
+    }
+
+    pub async fn run_majority_lease(self: Arc<Self>) {
+        let key = format_token_key(self.process.identity.incarnation);
+        loop {
+            let next_read = Instant::now() + TOKEN_READ_INTERVAL;
+            if let Err(error) = self.process.bucket_lease.renew_majority_lease(&key).await {
+                tracing::warn!(%error, "cannot renew the majority lease");
+                sleep(MAX_LISTING_INTERVAL).await;
+            }
+            sleep_until(next_read).await;
         }
     }
 }

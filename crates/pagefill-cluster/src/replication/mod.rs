@@ -14,6 +14,7 @@ pub(crate) mod replica;
 pub(crate) mod replica_table;
 mod shipping;
 pub(crate) mod standby_feed;
+mod suspension;
 mod upload;
 pub(crate) mod wal;
 
@@ -39,6 +40,7 @@ use crate::{
         owner::Owner,
         replica::Replica,
         replica_table::ReplicaTable,
+        suspension::Suspensions,
         wal::WriteAheadLog,
     },
     routing::{Router, routes::RouteTable},
@@ -75,4 +77,6 @@ pub(crate) struct Replication {
     timers: Timers,
     #[new(default)]
     append_batches: AppendBatches,
+    #[new(default)]
+    suspensions: Suspensions,
 }

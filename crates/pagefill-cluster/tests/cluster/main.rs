@@ -35,6 +35,7 @@ mod late_requests;
 mod leases;
 mod liveness;
 mod log_probes;
+mod majority_lease;
 mod module_order;
 mod placement;
 mod recovery;

@@ -59,6 +59,7 @@ enum ObjectKind<'a> {
 fn classify_key(key: &str) -> ObjectKind<'_> {
     match key.split('/').collect::<Vec<_>>()[..] {
         [hash, _, kind, ..] if hash.len() == 2 => ObjectKind::Tenant(kind),
+        [kind, ..] if kind.starts_with("leases-") => ObjectKind::Server("leases"),
         [kind, ..] if kind.len() > 2 => ObjectKind::Server(kind),
         _ => ObjectKind::Server("other"),
     }

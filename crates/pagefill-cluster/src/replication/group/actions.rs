@@ -84,10 +84,13 @@ impl Replication {
     }
 
     fn read_clock(&self) -> Now {
+        // Read first, so that a pause in between cannot make an expired lease look live.
+        let time = self.process.started_at.elapsed();
+        let has_bucket_lease = self.process.bucket_lease.is_live();
         Now {
-            // Read first, so that a pause in between cannot make an expired lease look live.
-            time: self.process.started_at.elapsed(),
-            has_bucket_lease: self.process.bucket_lease.is_live(),
+            time,
+            has_bucket_lease,
+            has_majority_lease: has_bucket_lease && self.process.bucket_lease.has_majority_lease(),
             peer_round_trip: self.append_batches.get_round_trip(),
         }
     }
@@ -314,6 +317,15 @@ impl GroupDriver {
                         .revoke_member(&driver.tenant, epoch, member)
                         .await;
                     driver.handle_event(Event::RevocationStored { epoch, member });
+                });
+            }
+            Action::Suspend { member } => {
+                let (replication, member) =
+                    (replication.clone(), state.find_member(member).clone());
+                replica.spawn(async move {
+                    if let Some(event) = replication.suspend_member(&member).await {
+                        driver.handle_event(event);
+                    }
                 });
             }
             Action::DiscardUnstored => replica.volume.discard_undurable_changes(),

@@ -1,0 +1,57 @@
+# The majority lease
+
+## Problem
+
+The loss of any two members of a group cost a write 2.5 to 4.5 s, against a target of 800 ms. The survivor cannot tell two dead members from two that reach only each other and still confirm reads. So it revoked them through the bucket and waited out the bucket lease: 1.1 times 1.83 s. An owner that had lost both peers also took 400 to 900 ms to notice.
+
+## Which waits are needed
+
+| Lost | Who could still confirm a read | Wait |
+|---|---|---|
+| The owner and one peer | The owner, with that peer's grant | Needed |
+| Both peers | The peers, by asking each other | Needed. My first guess was that a live owner could skip it. It could only while a peer holds a notice that the owner is writing, and an idle tenant has none |
+
+So every pair needs a short lease. All three together do not, as the survivor's own promise stops them.
+
+## Options
+
+| Option, judged by reading | Verdict |
+|---|---|
+| Shorten the bucket lease to 400 ms | $52,000 a month of LISTs for 600 servers, against $9,700 |
+| No lease while idle; a GET after each query arrives | Correct, but adds a store round trip to every hot read after a rack loss, whose target is 40 ms |
+| Replace the LIST by a conditional GET | `0fdca77` revokes without changing that object. Any GET of over 200 ms would also send every owner's reads to the bucket |
+| A flag that is only ever created | One round trip and no race, but a server that was once revoked stays slow until it restarts |
+| A flag that its server deletes | A late DELETE hides the next revocation |
+| **A second lease that only pairs need, on a token that a successor overwrites** | Chosen |
+
+A lapse of the majority lease therefore costs a healthy group nothing: both peers' grants under the bucket lease give the owner its read lease. It costs a tenant that has lost a member one store round trip for each read. No policy looks at it, so it moves no tenant.
+
+## Details
+
+- **The token must never recur.** A retried PUT could land late and undo a suspension. So each attempt writes other random bytes, and only the version of the one that was acknowledged counts.
+- **The suspension need not follow the revocation.** A new token counts only after a listing that was sent 1 s after it was stored. So a suspension holds for each revocation that is stored within 0.9 s of it. The witness sends it before it has opened the tenant, and an owner before its seal. One PUT serves all tenants of a server for 500 ms.
+- **A suspension slows all groups of its server** for 1 to 2 s. It is sent only for a member that also misses its pings, and never when two members promise.
+- **Beside `0fdca77`.** A member is suspended only if its record says version 4. A server of version 3 is sent no grant that needs the third member. New servers keep the bucket lease, as old ones wait only for that.
+- **The owner's detection.** Two peers that both miss a ping for 100 ms are replaced at once if a request waits. A refused connection used to end a commit notice's call without any ping, which cost a crash up to 500 ms more than a silent failure.
+
+## The bill
+
+| Requests a second of one server | Before | After | $ a month for 600 servers |
+|---|---|---|---|
+| LIST | 1.25 | 0.71 | 9,720; 5,550 |
+| GET | 0 | 6.6 | 0; 4,120 |
+
+The listings return to 0.8 s while the majority lease has lapsed, or one took 200 ms. The GETs add 4,000 reads a second to such a fleet, over 16 prefixes. Once no server of version 3 can run, the token could stand for the bucket lease too, and the listings could go.
+
+## The model
+
+Six planted bugs cover the new rules. The existing walks found one of them in 20,000, since a lost member soon reads the successor's seal and stops. A quarter of the walks now cut one member off for good, and keep the log from the other two. Those find all six, in 69 to 16,165 walks. A quarter of all walks have servers of version 3. 400,000 walks without a bug passed.
+
+## Results
+
+
+In virtual time with a store of 55 ms (`tests/cluster/majority_lease.rs`), for each pair of roles at both levels, a read takes 174 to 341 ms and a write 669 to 777. Of that, 473 ms are the lease with its margins, and the rest is detection, the suspension and the commit.
+
+The fault harness ran 135 partitions, freezes and store faults on three clusters without a violation. In `partitioned_pair_reads_stale_rows.py` the write waits 1.0 s beside one member of `0fdca77`, and 2.5 s if both or the writer run it.
+
+**Cost.** In `cold_start_under_read_limit_never_recovers.py`, where three servers share 300 reads a second, the recovery went from 80 or 90 s to 90 or 100 s. Pausing the token's reads under throttling was rejected: after a rack loss each lapse adds a request for every read.
