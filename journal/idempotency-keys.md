@@ -52,7 +52,11 @@ Each copy now has a deadline on the store's clock, and the client reports an unk
 | Peers drop an announcement that is older than a read | The entry still lands through the owner's own seal, or its write-ahead log |
 | **The peers' permission expires before the deadline** | Chosen. It lasts 3/4 of the client's timeout, at most 30 s, and is renewed in the background |
 
-A permanent permission must be withdrawn, and an idle tenant must send nothing. So the first write after 27 s without one still pays the round trip, as does a client with a timeout under 4 s. The model has five more planted bugs for this, and three for discontinuities.
+A permanent permission must be withdrawn, and an idle tenant must send nothing. So the first write after 27 s without one still pays the round trip, as does a client with a timeout under 4 s. A schema change may take hours, so its copies have no deadline and take the path of a write without a key. The model has five more planted bugs for this, and three for discontinuities.
+
+## Unknown outcomes in the simulation
+
+In 500 schedules of the profile `keys`, 27 timed writes stayed unknown for their client's 15 s. Its faults last up to 20 s, and other writes of the tenant succeeded in at most four of those seconds. Three had `OVERLOADED` from one copy while others queued for the write lock, and nothing settled the key. The client core had the same gap. It now sends `settle` copies after any failure in doubt, and so does the simulated client. The same seeds, whose schedules have changed, then had 12, and no write of the tenant succeeded during any of them.
 
 ## Cost
 

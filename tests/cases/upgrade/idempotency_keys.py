@@ -62,7 +62,7 @@ def check_keys(cluster: Cluster, _is_control: bool) -> None:
     future_attempt = f"first; time={time.time_ns() // 1_000_000 + 60_000}"
     refusal = send_copy(owner, "v3/keyed/pipeline", "b", attempt=future_attempt)
     check_error(refusal, 500, "OUTCOME_UNKNOWN")
-    if refusal[2]["Pagefill-Key-Refused"] != "1":
+    if refusal[2]["Pagefill-Key-Refused"] != "undecided":
         raise BugFound(f"expected Pagefill-Key-Refused, got {refusal[2]}")
     origin = f"time={refusal[2]['Pagefill-Time']}; position={refusal[2]['Pagefill-Position']}"
     expected_responses = [

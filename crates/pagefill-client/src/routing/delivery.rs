@@ -170,7 +170,11 @@ impl<'a> Delivery<'a> {
             self.runtime = None;
             return Err(failure);
         }
-        let (settled_at, body) = (self.deadline + MAX_CLOCK_ERROR, self.body.clone());
+        // The copies of a schema change have no deadline to wait for.
+        let now = Instant::now();
+        let is_schema_change = (self.router.config).is_schema_change_timeout(self.deadline - now);
+        let deadline = if is_schema_change { now } else { self.deadline };
+        let (settled_at, body) = (deadline + MAX_CLOCK_ERROR, self.body.clone());
         let key = self.key.clone().expect("a commit in doubt has a key");
         let mut settlement =
             Self::create_settlement(self.router, self.request, body, key, settled_at);

@@ -106,7 +106,9 @@ impl Router {
             headers.insert(AUTHORIZATION, authorization.clone());
         }
         if let Some((key, attempt)) = key {
-            key.add_headers(headers, attempt, timeout);
+            // No client waits out the deadline of a schema change to report an unknown outcome.
+            let is_schema_change = self.config.is_schema_change_timeout(timeout);
+            key.add_headers(headers, attempt, (!is_schema_change).then_some(timeout));
         }
         request
     }

@@ -44,8 +44,14 @@ impl Key {
         self.bounds.is_none()
     }
 
-    /// The copy does not begin to commit after `timeout`, however late it arrives.
-    pub fn add_headers(&self, headers: &mut HeaderMap, attempt: Attempt, timeout: Duration) {
+    /// The copy does not begin to commit after `timeout`, however late it arrives. Without one, a
+    /// read settles it as it does a request without a key.
+    pub fn add_headers(
+        &self,
+        headers: &mut HeaderMap,
+        attempt: Attempt,
+        timeout: Option<Duration>,
+    ) {
         headers.insert(KEY_HEADER, self.text.clone());
         if let Some(bounds) = &self.bounds {
             let word = match attempt {
@@ -53,9 +59,13 @@ impl Key {
                 Attempt::Repeat => "repeat",
                 Attempt::Settle => "settle",
             };
-            let deadline_ms = (get_unix_time_ms().saturating_add(self.offset_ms))
-                .saturating_add(timeout.as_millis().try_into().unwrap_or(i64::MAX));
-            let value = HeaderValue::try_from(format!("{word}{bounds}; deadline={deadline_ms}"));
+            let mut text = [word, bounds].concat();
+            if let Some(timeout) = timeout {
+                let deadline_ms = (get_unix_time_ms().saturating_add(self.offset_ms))
+                    .saturating_add(timeout.as_millis().try_into().unwrap_or(i64::MAX));
+                text += &format!("; deadline={deadline_ms}");
+            }
+            let value = HeaderValue::try_from(text);
             headers.insert(ATTEMPT_HEADER, value.expect("each part is a header value"));
         }
     }
