@@ -17,6 +17,8 @@ const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(12);
 /// The suspicion timeout of a peer whose pings stay slow rises up to this.
 const MAX_SLOW_PEER_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_JITTER: Duration = Duration::from_millis(250);
+/// One stall raises the margin to this at most. A write fetches its pages meanwhile, so it loses little.
+const MAX_SINGLE_STALL_JITTER: Duration = Duration::from_millis(40);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,8 +57,8 @@ impl PeerHealth {
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     peers: HashMap<u64, PeerHealth>,
-    /// The longest recent reply delay that ended in a reply, and when it ended.
-    longest_reply_delay: Option<(Duration, Instant)>,
+    /// The two longest recent reply delays that did not overlap, the longest first, and when each ended.
+    longest_reply_delays: [Option<(Duration, Instant)>; 2],
     /// The moving mean of the round trips of answered pings.
     mean_round_trip: Duration,
 }
@@ -66,13 +68,33 @@ impl FailureDetector {
         self.peers.get(&peer).copied().unwrap_or_default()
     }
 
-    /// Returns the addition to a timeout. It grows when live peers have been slow to answer.
-    pub fn get_jitter_margin(&self, now: Instant) -> Duration {
-        self.longest_reply_delay
-            .map_or(Duration::ZERO, |(unresponsive_duration, time)| {
-                unresponsive_duration
-                    .mul_f64(0.5f64.powf((now - time).div_duration_f64(JITTER_HALF_LIFE)))
+    fn get_decayed_delays(&self, now: Instant) -> [Duration; 2] {
+        self.longest_reply_delays.map(|delay| {
+            delay.map_or(Duration::ZERO, |(duration, time)| {
+                duration.mul_f64(0.5f64.powf((now - time).div_duration_f64(JITTER_HALF_LIFE)))
             })
+        })
+    }
+
+    /// Returns the addition to a timeout. It grows when live peers have been slow to answer, and
+    /// beyond `MAX_SINGLE_STALL_JITTER` only when that has recurred.
+    pub fn get_jitter_margin(&self, now: Instant) -> Duration {
+        let [longest, second] = self.get_decayed_delays(now);
+        longest.min(MAX_SINGLE_STALL_JITTER).max(second)
+    }
+
+    fn record_reply_delay(&mut self, delay: Duration, now: Instant) {
+        let [longest, second] = self.get_decayed_delays(now);
+        let delays = &mut self.longest_reply_delays;
+        // One stall delays all pings that are in flight.
+        let is_new_stall = delays[0].is_none_or(|(_, end)| now - end >= delay);
+        let sample = Some((delay.min(MAX_JITTER), now));
+        match (delay.min(MAX_JITTER) > longest, is_new_stall) {
+            (true, true) => *delays = [sample, delays[0]],
+            (true, false) => delays[0] = sample,
+            (false, true) if delay > second => delays[1] = sample,
+            _ => {}
+        }
     }
 
     /// Returns the reply delay after which a peer is `Suspect`.
@@ -131,8 +153,8 @@ impl FailureDetector {
         unresponsive_duration: Duration,
         now: Instant,
     ) {
-        if unresponsive_duration.min(MAX_JITTER) > self.get_jitter_margin(now) {
-            self.longest_reply_delay = Some((unresponsive_duration.min(MAX_JITTER), now));
+        if !unresponsive_duration.is_zero() {
+            self.record_reply_delay(unresponsive_duration, now);
         }
         let health = self.peers.entry(peer).or_default();
         let round_trip = now - health.last_ping_start.unwrap_or(now);
@@ -234,5 +256,17 @@ mod tests {
         assert!(!detector.record_unresponsive_duration(PEER, 43 * MILLISECOND, now));
         let later = now + JITTER_HALF_LIFE;
         assert_eq!(detector.get_takeover_timeout(later), 65 * MILLISECOND);
+    }
+
+    #[test]
+    fn long_stall_raises_the_margin_only_when_it_recurs() {
+        let (mut detector, now) = (FailureDetector::default(), Instant::now());
+        for (peer, delay_ms) in [(PEER, 200), (PEER + 1, 210), (PEER + 2, 190)] {
+            detector.record_reply(peer, Load::default(), delay_ms * MILLISECOND, now);
+        }
+        assert_eq!(detector.get_jitter_margin(now), MAX_SINGLE_STALL_JITTER);
+        let later = now + JITTER_HALF_LIFE;
+        detector.record_reply(PEER, Load::default(), 150 * MILLISECOND, later);
+        assert_eq!(detector.get_jitter_margin(later), 105 * MILLISECOND);
     }
 }
