@@ -218,8 +218,14 @@ impl Takeovers {
                 () = self.store_access.wait_until_writable(replica) => {}
                 never = apply_entries => never,
             }
-        } else if cause == (TakeoverCause::Demand { has_request: false }) {
-            replica.start_log_end_check();
+        } else if let TakeoverCause::Demand { has_request } = cause {
+            // The owner may have stored the unstored entries. Their PUTs would then fail, and need a read each.
+            if !has_request || replica.driver.get_status().unstored_count > 0 {
+                return replica.start_log_end_check();
+            }
+            // A seal counts only under a recent manifest. This read overlaps those of the write's pages.
+            let log = replica.log.clone();
+            replica.spawn(async move { _ = log.refresh_manifest(Priority::Urgent).await });
         }
     }
 
