@@ -18,7 +18,8 @@ use crate::{
 };
 
 /// Up to this many pages are fetched separately, so that the store duplicates each request.
-const MAX_SEPARATE_FETCH_COUNT: usize = 6;
+/// That covers most writes, which have one more round trip to wait for.
+const MAX_SEPARATE_FETCH_COUNT: usize = 12;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
 
@@ -57,6 +58,25 @@ async fn fetch_misses(volume: Arc<Volume>, misses: PredictedMisses) -> bool {
         biased;
         result = try_join_all(fetches) => result.is_ok(),
         () = volume.wait_for_pages(&missed_pages) => true,
+    }
+}
+
+/// The missed pages of a pass.
+struct AwaitedPages {
+    pages: Vec<PageNumber>,
+    /// Those whose arrival may reveal further misses.
+    unsketched_pages: Vec<PageNumber>,
+}
+
+impl From<&PredictedMisses> for AwaitedPages {
+    fn from(misses: &PredictedMisses) -> Self {
+        let pages = misses.list_missed_pages();
+        let mut unsketched_pages = pages.clone();
+        unsketched_pages.retain(|page_number| !misses.sketched_pages.contains(page_number));
+        Self {
+            pages,
+            unsketched_pages,
+        }
     }
 }
 
@@ -108,30 +128,30 @@ impl RunAhead {
         workload: Option<&Arc<Workload>>,
         misses: PredictedMisses,
     ) -> bool {
-        let missed_pages = misses.list_missed_pages();
+        let awaited = AwaitedPages::from(&misses);
         let workload = workload.filter(|_| misses.is_complete() && misses.may_have_dependents());
         tokio::select! {
             biased;
             is_fetched = fetch_misses(self.volume.clone(), misses) => is_fetched,
-            Some(()) = async { self.fetch_dependents(workload?, missed_pages).await } => true,
+            Some(()) = async { self.fetch_dependents(workload?, awaited).await } => true,
         }
     }
 
-    /// Runs a pass whenever some of `missed_pages` have arrived, so that one slow page delays only
+    /// Runs a pass whenever pages without a sketch have arrived, so that one slow page delays only
     /// its own dependents. Returns `Some` once nothing is missing, and `None` if a pass is cut short.
     async fn fetch_dependents(
         self: &Arc<Self>,
         workload: &Arc<Workload>,
-        mut missed_pages: Vec<PageNumber>,
+        mut awaited: AwaitedPages,
     ) -> Option<()> {
-        let mut requested_pages = BTreeSet::from_iter(missed_pages.clone());
+        let mut requested_pages = BTreeSet::from_iter(awaited.pages.clone());
         let mut delay = MIN_PASS_DELAY;
-        while !missed_pages.is_empty() {
-            self.volume.wait_for_any_page(&missed_pages).await;
-            _ = tokio::time::timeout(delay, self.volume.wait_for_pages(&missed_pages)).await;
+        while let pages @ [_, ..] = &awaited.unsketched_pages[..] {
+            self.volume.wait_for_any_page(pages).await;
+            _ = tokio::time::timeout(delay, self.volume.wait_for_pages(pages)).await;
             let mut misses =
                 Some(self.run_pass(workload).await).filter(PredictedMisses::is_complete)?;
-            missed_pages = misses.list_missed_pages();
+            awaited = AwaitedPages::from(&misses);
             (misses.tree_pages).retain(|page_number| requested_pages.insert(*page_number));
             (misses.other_pages).retain(|page_number, _| requested_pages.insert(*page_number));
             if misses.list_missed_pages().is_empty() {
@@ -141,6 +161,7 @@ impl RunAhead {
                 tokio::spawn(fetch_misses(self.volume.clone(), misses));
             }
         }
+        self.volume.wait_for_pages(&awaited.pages).await;
         Some(())
     }
 }

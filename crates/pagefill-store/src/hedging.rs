@@ -16,7 +16,9 @@ use crate::{
 const MAXIMUM_SERVER_REQUEST_COUNT: usize = 128;
 const MAXIMUM_SERVER_BYTES: u64 = 6 << 20;
 /// The limit for one tenant during a failover, when all lost tenants share the store's egress.
-const MAXIMUM_FAILOVER_TENANT_BYTES: u64 = 16 << 10;
+const MAXIMUM_FAILOVER_TENANT_BYTES: u64 = 32 << 10;
+/// Writes use no egress, and a takeover's seal holds a commit or the unshipped ones.
+const MAXIMUM_FAILOVER_WRITE_BYTES: u64 = 256 << 10;
 /// A long tail hardly ever delays two attempts by this much.
 pub(crate) const OVERLOAD_LATENCY: Duration = Duration::from_millis(250);
 const SUSPENSION: Duration = Duration::from_secs(2);
@@ -74,12 +76,16 @@ impl HedgePolicy {
 
     /// Returns whether to send an urgent request twice at once. `load` includes the request.
     pub fn allows_immediate_hedge(&self, load: &Load) -> bool {
+        let maximum_failover_bytes = match load.is_write {
+            true => MAXIMUM_FAILOVER_WRITE_BYTES,
+            false => MAXIMUM_FAILOVER_TENANT_BYTES,
+        };
         !self.is_suspended()
             && !load.is_link_contended
             && load.path_latency.is_zero()
             && load.request_count <= MAXIMUM_SERVER_REQUEST_COUNT
             && load.bytes <= MAXIMUM_SERVER_BYTES
-            && !(load.is_failover && load.tenant_bytes > MAXIMUM_FAILOVER_TENANT_BYTES)
+            && !(load.is_failover && load.tenant_bytes > maximum_failover_bytes)
             && !(load.is_failover && Instant::now() < self.failover_suspended_until)
     }
 

@@ -17,6 +17,12 @@ use crate::{
 const DECAY_TIME: Duration = Duration::from_secs(1);
 /// A tenant with more recent bytes than this is busy. Most single requests read less.
 const BUSY_BYTES: f64 = 192e3;
+/// A tenant with fewer recent bytes than this is not busy in its next round of reads, unless that
+/// exceeds `MAXIMUM_ROUND_BYTES`. A window would divide one request's round into two round trips.
+const QUIET_BYTES: f64 = 48e3;
+const MAXIMUM_ROUND_BYTES: f64 = 384e3;
+/// Shorter than a round trip.
+const ROUND_DURATION: Duration = Duration::from_millis(25);
 const INITIAL_WINDOW_BYTES: f64 = 128e3;
 /// Added to the target of a tenant's window, so that background windows shrink first.
 pub(crate) const INFLATION_ALLOWANCE: f64 = 0.15;
@@ -39,6 +45,8 @@ struct TenantMisses {
     recent_bytes: f64,
     updated_at: Instant,
     mean_inflation: f64,
+    /// The time of the last miss before which the tenant had less than `QUIET_BYTES`.
+    quiet_at: Instant,
 }
 
 pub(crate) struct MissControl {
@@ -64,6 +72,7 @@ impl MissControl {
             recent_bytes: 0.0,
             updated_at: Instant::now(),
             mean_inflation: 0.0,
+            quiet_at: Instant::now(),
         });
         tenant.recent_bytes /= (tenant.updated_at.elapsed().div_duration_f64(DECAY_TIME)).exp();
         tenant.updated_at = Instant::now();
@@ -77,7 +86,13 @@ impl MissControl {
     /// Counts a miss of `size` bytes, and returns whether its tenant is busy.
     pub fn record_miss(&mut self, flow_id: u64, size: u64) -> bool {
         let mut tenant = self.get_tenant(flow_id);
-        let is_busy = tenant.recent_bytes > BUSY_BYTES;
+        if tenant.recent_bytes < QUIET_BYTES {
+            tenant.quiet_at = Instant::now();
+        }
+        let is_busy = match tenant.quiet_at.elapsed() < ROUND_DURATION {
+            true => tenant.recent_bytes > MAXIMUM_ROUND_BYTES,
+            false => tenant.recent_bytes > BUSY_BYTES,
+        };
         tenant.recent_bytes += size as f64;
         self.tenants.insert(flow_id, tenant);
         is_busy

@@ -86,6 +86,7 @@ pub(crate) struct Load {
     pub bytes: u64,
     pub tenant_bytes: u64,
     pub is_failover: bool,
+    pub is_write: bool,
     /// Whether recent replies to this server came from behind a queue.
     pub has_queue: bool,
     /// Whether the link has a queue, or a copy of this read would probably help to build one.
@@ -376,6 +377,7 @@ impl Waiter {
             request_count: queue.request_count,
             bytes: queue.bytes_in_flight,
             is_failover,
+            is_write: self.lane == Lane::Write,
             is_link_contended,
             path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
             has_queue: state.misses.has_queue(),

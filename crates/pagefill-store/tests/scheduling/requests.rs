@@ -154,7 +154,7 @@ async fn immediate_hedges_follow_the_load_and_the_failover_state() {
     };
     assert_eq!(count_hedges(5, 20).await, 100);
     stores[0].yield_background();
-    assert_eq!(count_hedges(5, 20).await, 5 * 4);
+    assert_eq!(count_hedges(5, 20).await, 5 * 8);
     assert_eq!(count_hedges(500, 1).await, 128);
 
     // Single throttled replies do not show a limit.
@@ -254,6 +254,23 @@ async fn requests_resume_promptly_after_an_outage() {
 }
 
 /// Twelve busy tenants on four servers demand 1.3 times the link, in requests of 20 reads.
+#[tokio::test(start_paused = true)]
+async fn first_round_of_a_tenant_in_a_failover_is_sent_at_once_unlike_its_second() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    stores[0].yield_background();
+    let count_prompt_reads = async || {
+        let before = network.lock().request_count;
+        let reads = (0..75).map(|_| stores[0].get_range("a/a", 0..4096, Commit));
+        let (_, sent_count) = tokio::join!(join_all(reads), async {
+            sleep(Duration::from_millis(10)).await;
+            network.lock().request_count - before
+        });
+        sent_count
+    };
+    assert_eq!(count_prompt_reads().await, 75);
+    assert!(count_prompt_reads().await < 50);
+}
+
 #[tokio::test(start_paused = true)]
 async fn misses_of_busy_tenants_do_not_queue_on_a_shared_link() {
     const LINK_BYTES_PER_S: f64 = 15e6;
