@@ -29,6 +29,9 @@ A Unicode `\b` in text that is not ASCII needs the PikeVM, which is refused abov
 pattern lives in Rust's heap, so an untouched allocation of SQLite's of the same size charges it to the tenant.
 
 Compiling is not interruptible: `(?i)` and 680 times `[\s\S]`, the worst pattern tried within the limit, took 8.4 s.
+`regex-syntax` folds a class one code point at a time. A pass over the syntax tree now bounds that number, and refuses
+more than 16 times all of Unicode: that pattern is refused in 9 ms. The slowest of 17 hostile patterns within the limits
+took 0.2 s on a busy machine. A limit on the number of classes would have refused `(?i)` with many `[a-z]`.
 
 ## Vectors
 sqlite-vec 0.1.9 was the plan. A server enforces timeouts, heap shares and the inline budget by failing SQLite's

@@ -2,6 +2,7 @@
 //!
 //! The results of the deterministic ones are stored in tenants' indexes, so they must never change.
 
+mod case_folding;
 mod datetime;
 mod numeric;
 mod regexp;
@@ -90,10 +91,9 @@ struct Call<'a> {
 impl Call<'_> {
     /// Fails if the statement must stop before it processes `byte_count` bytes.
     fn admit_work(&self, byte_count: usize) -> Result<()> {
-        if byte_count > MAX_INLINE_BYTES && inline::is_abortable() {
-            inline::deny_blocking();
-        }
-        match byte_count >= MIN_CHECKED_BYTES && (self.should_interrupt)() {
+        let needs_thread =
+            byte_count > MAX_INLINE_BYTES && inline::is_abortable() && inline::deny_blocking();
+        match needs_thread || (byte_count >= MIN_CHECKED_BYTES && (self.should_interrupt)()) {
             true => Err(create_failure(ffi::SQLITE_INTERRUPT)),
             false => Ok(()),
         }

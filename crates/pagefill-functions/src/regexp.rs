@@ -14,10 +14,12 @@ use regex_automata::nfa::thompson::{NFA, WhichCaptures, pikevm::PikeVM};
 use rusqlite::types::Value;
 use rusqlite::{Result, ffi};
 
+use crate::case_folding::{CODE_POINT_COUNT, count_folded_code_points};
 use crate::{Call, Definition, MIN_CHECKED_BYTES, create_failure};
 
-/// Compiling cannot be interrupted, and a case-insensitive class of 6 bytes can take milliseconds.
+/// Compiling cannot be interrupted, so three limits bound its time.
 const MAX_PATTERN_BYTES: usize = 4096;
+const MAX_FOLDED_CODE_POINTS: usize = 16 * CODE_POINT_COUNT;
 const MAX_NFA_BYTES: usize = 4 << 20;
 const CACHE_BYTES: usize = 512 << 10;
 /// Work is the number of bytes times the number of NFA states, which bounds a search's steps.
@@ -63,7 +65,15 @@ impl Matcher {
                 pattern.len()
             )));
         }
+        // This also ends an inline run.
         call.admit_work(MAX_NFA_BYTES)?;
+        let folded_count = count_folded_code_points(pattern);
+        if folded_count > MAX_FOLDED_CODE_POINTS {
+            return Err(call.create_error(format_args!(
+                "the case-insensitive classes of the pattern have {folded_count} characters in all, \
+                 and the limit is {MAX_FOLDED_CODE_POINTS}; use (?s:.) for any character"
+            )));
+        }
         let nfa_config = NFA::config()
             .nfa_size_limit(Some(MAX_NFA_BYTES))
             .which_captures(WhichCaptures::None)

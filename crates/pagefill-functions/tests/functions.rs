@@ -1,7 +1,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use pagefill_functions::{register_functions, register_interruptible_functions};
+use pagefill_runtime::inline::{InlineAbort, run_inline};
 use rusqlite::{Connection, ErrorCode, limits::Limit};
 
 fn open_connection() -> Connection {
@@ -35,6 +37,9 @@ fn regexp_searches_text() {
         'ÉCOLE' REGEXP '(?i)' || 'école' => 1
         'é cat é' REGEXP '\bcat\b' => 1
         'écat' REGEXP '\bcat\b' => 0
+        'Éa' REGEXP '(?i)^[\s\S][\p{Lu}&&[^b]]$' => 1
+        'a' REGEXP '(?i)' || repeat('[^x]?[a-z]?', 300) => 1
+        'a' REGEXP repeat('[\s\S]', 600) => 0
         '' REGEXP '' => 1
         42 REGEXP '^\d+$' => 1
         x'ff61' REGEXP 'a' => 1
@@ -138,6 +143,13 @@ fn invalid_or_oversized_arguments_are_errors() {
         ("'a' REGEXP '(?=a)'", "look-around"),
         ("'a' REGEXP repeat('a', 4097)", "4097 bytes"),
         (r"'a' REGEXP '(\w{100}){100}'", "limit"),
+        (r"'a' REGEXP '(?i)' || repeat('[\s\S]', 17)", "classes"),
+        (r"'a' REGEXP repeat('(?i:\P{Any})', 17)", "classes"),
+        (
+            r"'a' REGEXP '(?i)[\W' || repeat('~~a', 20) || ']'",
+            "classes",
+        ),
+        (r"'a' REGEXP '(?i)' || repeat('[a[^b]]', 17)", "classes"),
         (r"repeat('é', 500000) REGEXP '\b\w{20}x'", "word boundary"),
         ("repeat('ab', 9223372036854775807)", "too big"),
         ("lpad('a', 9223372036854775807, 'é')", "too big"),
@@ -185,4 +197,15 @@ fn long_search_is_interrupted_within_the_call() {
     let result = evaluate_expression(&connection, "hex(randomblob(500000)) REGEXP 'A.{500}x'");
     let code = result.unwrap_err().sqlite_error_code();
     assert_eq!(code, Some(ErrorCode::OperationInterrupted));
+}
+
+#[test]
+fn inline_run_is_aborted_before_a_pattern_is_compiled() {
+    let connection = open_connection();
+    // The pattern is invalid, so compiling it would give another error.
+    let evaluate = || evaluate_expression(&connection, "'a' REGEXP '('");
+    let (result, abort) = run_inline(Duration::from_secs(3600), evaluate);
+    let code = result.unwrap_err().sqlite_error_code();
+    assert_eq!(code, Some(ErrorCode::OperationInterrupted));
+    assert_eq!(abort, Some(InlineAbort::WouldBlock));
 }
