@@ -21,6 +21,10 @@ const INFLATION_LIMIT: f64 = 0.8;
 /// A cumulative sum of inflations beyond this allowance detects a wrong baseline at the threshold.
 const SHIFT_ALLOWANCE: f64 = 0.1;
 const SHIFT_THRESHOLD: f64 = 4.0;
+/// The threshold grows with the variance of inflations beyond this, or a long tail would often
+/// discard a correct baseline, which is then learned behind the fills' queue.
+const REFERENCE_VARIANCE: f64 = 0.08;
+const VARIANCE_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
 /// The replies to a burst arrive in order of latency, so those sums take requests this far apart.
 const RECENT_SPACING: Duration = Duration::from_millis(4);
 
@@ -34,6 +38,9 @@ pub(crate) struct Sampling {
 /// Latencies are logarithms of seconds.
 pub(crate) struct Baseline {
     latency: f64,
+    /// Estimated from the differences of successive inflations, which a queue hardly changes.
+    variance: f64,
+    last_inflation: f64,
     sample_count: f64,
     /// The evidence that the true value is higher, and that it is lower.
     shift_sums: [f64; 2],
@@ -56,6 +63,8 @@ impl Baseline {
     pub fn new() -> Self {
         Self {
             latency: 0.05_f64.ln(),
+            variance: REFERENCE_VARIANCE,
+            last_inflation: 0.0,
             sample_count: 0.0,
             shift_sums: [0.0; 2],
             next_spaced_at: Instant::now(),
@@ -81,13 +90,14 @@ impl Baseline {
         (compute_log_latency(latency) - self.latency).clamp(-INFLATION_LIMIT, INFLATION_LIMIT)
     }
 
-    /// Classifies a read that is sent now.
-    pub fn plan_sampling(&mut self, is_link_idle: bool) -> Sampling {
-        let is_spaced = Instant::now() >= self.next_spaced_at;
+    /// Classifies a read that is sent now. In a failover's burst it neither changes nor discards an
+    /// established baseline, as a new one would include the queue.
+    pub fn plan_sampling(&mut self, is_link_idle: bool, is_failover_burst: bool) -> Sampling {
+        let is_spaced = !is_failover_burst && Instant::now() >= self.next_spaced_at;
         if is_spaced {
             self.next_spaced_at = Instant::now() + RECENT_SPACING;
         }
-        let is_idle = is_link_idle || !self.is_established();
+        let is_idle = (is_link_idle && !is_failover_burst) || !self.is_established();
         Sampling { is_idle, is_spaced }
     }
 
@@ -102,6 +112,10 @@ impl Baseline {
             self.latency += inflation / self.sample_count;
             metrics::gauge!("pagefill_store_baseline_latency_seconds").set(self.get_latency_s());
         }
+        if sampling.is_spaced {
+            let difference = inflation - std::mem::replace(&mut self.last_inflation, inflation);
+            self.variance += (difference.powi(2) / 2.0 - self.variance) * VARIANCE_SAMPLE_WEIGHT;
+        }
         if sampling.is_spaced && self.is_established() {
             let [higher, lower] = &mut self.shift_sums;
             // A queue only adds latency, so any read can show that the baseline is too high.
@@ -110,7 +124,8 @@ impl Baseline {
                 *higher = (*higher + inflation - SHIFT_ALLOWANCE).max(0.0);
             }
         }
-        let has_shifted = self.shift_sums.iter().any(|sum| *sum > SHIFT_THRESHOLD);
+        let threshold = SHIFT_THRESHOLD * (self.variance / REFERENCE_VARIANCE).max(1.0);
+        let has_shifted = self.shift_sums.iter().any(|sum| *sum > threshold);
         if has_shifted {
             *self = Self::new();
         }

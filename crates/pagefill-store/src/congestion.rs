@@ -166,12 +166,20 @@ impl CongestionControl {
         (self.background_used_at).is_none_or(|used_at| used_at.elapsed() > IDLE_TIMEOUT)
     }
 
+    /// After a peer's failure, misses already use much of the link.
     fn get_initial_bytes(&self) -> f64 {
-        (CLUSTER_INITIAL_BYTES / self.server_count as f64).max(MINIMUM_INITIAL_BYTES)
+        match self.is_recovering() {
+            true => MINIMUM_INITIAL_BYTES,
+            false => (CLUSTER_INITIAL_BYTES / self.server_count as f64).max(MINIMUM_INITIAL_BYTES),
+        }
     }
 
     fn restart_background(&mut self) {
-        self.background = Window::new(&window::BACKGROUND, self.get_initial_bytes());
+        let profile = match self.is_recovering() {
+            true => &window::RECOVERY_BACKGROUND,
+            false => &window::BACKGROUND,
+        };
+        self.background = Window::new(profile, self.get_initial_bytes());
     }
 
     fn is_window_halved(&self, unix_time_ms: u64) -> bool {
@@ -235,8 +243,8 @@ impl CongestionControl {
             && bytes_in_flight < NEGLIGIBLE_BYTES
             && Instant::now() >= self.misses_busy_until;
         let unix_time_ms = self.clock.get_unix_time_ms();
-        let is_idle = (is_link_idle || is_drained(unix_time_ms)) && !is_failover_burst;
-        self.baseline.plan_sampling(is_idle)
+        let is_idle = is_link_idle || is_drained(unix_time_ms);
+        self.baseline.plan_sampling(is_idle, is_failover_burst)
     }
 
     /// Returns what a miss of `size` bytes occupies in `tenant_window`.

@@ -33,6 +33,8 @@ const RELEASE_DELAY: Duration = Duration::from_secs(5);
 const MEAN_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
 /// A reply is slow from this inflation on.
 const SLOW_INFLATION: f64 = 0.35;
+/// Fills maintain no queue that doubles the latency, so hedges stop only from this inflation on.
+const LONG_QUEUE_INFLATION: f64 = 0.7;
 /// This many slow replies in a row show a queue.
 const SLOW_REPLY_COUNT: u32 = 6;
 /// The slowest replies to a burst arrive in a row, so requests this close to a fast one do not count.
@@ -49,21 +51,54 @@ struct TenantMisses {
     quiet_at: Instant,
 }
 
-pub(crate) struct MissControl {
-    tenants: ExpiringMap<TenantMisses>,
+/// Detects a queue from a run of slow replies.
+struct QueueDetector {
+    slow_inflation: f64,
     /// When the latest request with a fast reply was sent.
     fast_sent_at: Instant,
     slow_reply_count: u32,
-    queue_until: Instant,
+    seen_at: Option<Instant>,
+}
+
+impl QueueDetector {
+    fn new(slow_inflation: f64) -> Self {
+        Self {
+            slow_inflation,
+            fast_sent_at: Instant::now(),
+            slow_reply_count: 0,
+            seen_at: None,
+        }
+    }
+
+    fn has_queue_within(&self, duration: Duration) -> bool {
+        self.seen_at.is_some_and(|time| time.elapsed() < duration)
+    }
+
+    fn record_latency(&mut self, latency: Duration, inflation: f64) {
+        let sent_at = Instant::now() - latency;
+        if inflation < self.slow_inflation {
+            (self.fast_sent_at, self.slow_reply_count) = (self.fast_sent_at.max(sent_at), 0);
+        } else if sent_at > self.fast_sent_at + BURST_DURATION {
+            self.slow_reply_count = (self.slow_reply_count + 1).min(SLOW_REPLY_COUNT);
+            if self.slow_reply_count == SLOW_REPLY_COUNT {
+                self.seen_at = Some(Instant::now());
+            }
+        }
+    }
+}
+
+pub(crate) struct MissControl {
+    tenants: ExpiringMap<TenantMisses>,
+    any_queue: QueueDetector,
+    long_queue: QueueDetector,
 }
 
 impl MissControl {
     pub fn new() -> Self {
         Self {
             tenants: ExpiringMap::new(4 * DECAY_TIME),
-            fast_sent_at: Instant::now(),
-            slow_reply_count: 0,
-            queue_until: Instant::now(),
+            any_queue: QueueDetector::new(SLOW_INFLATION),
+            long_queue: QueueDetector::new(LONG_QUEUE_INFLATION),
         }
     }
 
@@ -80,7 +115,17 @@ impl MissControl {
     }
 
     pub fn has_queue(&self) -> bool {
-        Instant::now() < self.queue_until
+        self.any_queue.has_queue_within(QUEUE_DURATION)
+    }
+
+    /// Returns whether there was a queue lately, which only the tenants' windows may have removed.
+    pub fn has_had_queue(&self) -> bool {
+        self.any_queue
+            .has_queue_within(QUEUE_DURATION + RELEASE_DELAY)
+    }
+
+    pub fn has_long_queue(&self) -> bool {
+        self.long_queue.has_queue_within(QUEUE_DURATION)
     }
 
     /// Counts a miss of `size` bytes, and returns whether its tenant is busy.
@@ -100,15 +145,8 @@ impl MissControl {
 
     /// Reports the first-byte latency of any read, and its inflation.
     pub fn record_latency(&mut self, latency: Duration, inflation: f64) {
-        let sent_at = Instant::now() - latency;
-        if inflation < SLOW_INFLATION {
-            (self.fast_sent_at, self.slow_reply_count) = (self.fast_sent_at.max(sent_at), 0);
-        } else if sent_at > self.fast_sent_at + BURST_DURATION {
-            self.slow_reply_count = (self.slow_reply_count + 1).min(SLOW_REPLY_COUNT);
-            if self.slow_reply_count == SLOW_REPLY_COUNT {
-                self.queue_until = Instant::now() + QUEUE_DURATION;
-            }
-        }
+        self.any_queue.record_latency(latency, inflation);
+        self.long_queue.record_latency(latency, inflation);
     }
 
     /// Gives a busy tenant its first window. It cannot wait for a reply, which may be behind the queue.
@@ -125,8 +163,7 @@ impl MissControl {
     pub fn update_window(&mut self, flow_id: u64, flow: &mut Flow, size: u64, inflation: f64) {
         let mut tenant = self.get_tenant(flow_id);
         tenant.mean_inflation += (inflation - tenant.mean_inflation) * MEAN_SAMPLE_WEIGHT;
-        let is_link_free = tenant.mean_inflation < RELEASE_INFLATION
-            && Instant::now() > self.queue_until + RELEASE_DELAY;
+        let is_link_free = tenant.mean_inflation < RELEASE_INFLATION && !self.has_had_queue();
         // Without the window, a backlog would enter the link at once.
         let is_released =
             !flow.has_waiters() && (is_link_free || tenant.recent_bytes < BUSY_BYTES / 2.0);

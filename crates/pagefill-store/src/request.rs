@@ -291,8 +291,8 @@ impl Request {
             self.increment_counter("pagefill_store_duplicates_total", 1);
             attempts.push(start_attempt(&permit, false));
         }
-        // Behind a queue every request is late, and a copy would only lengthen it.
-        let queue_latency = OVERLOAD_LATENCY * u32::from(permit.load.has_queue);
+        // Behind a long queue every request is late, and a copy would only lengthen it.
+        let queue_latency = OVERLOAD_LATENCY * u32::from(permit.load.expects_long_queue);
         let late_threshold = self.get_late_threshold(permit.load.path_latency.max(queue_latency));
         let mut hedge_interval = late_threshold;
         let mut next_attempt_at = Instant::now() + hedge_interval;

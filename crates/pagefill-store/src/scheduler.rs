@@ -87,9 +87,10 @@ pub(crate) struct Load {
     pub tenant_bytes: u64,
     pub is_failover: bool,
     pub is_write: bool,
-    /// Whether recent replies to this server came from behind a queue.
-    pub has_queue: bool,
-    /// Whether the link has a queue, or a copy of this read would probably help to build one.
+    /// Whether recent replies to this server came from behind a queue that doubles their
+    /// latency, or this is one of the large reads that build such a queue in a failover.
+    pub expects_long_queue: bool,
+    /// Whether the link has a long queue, or a copy of this read would probably help to build one.
     pub is_link_contended: bool,
     /// The latency of the tenant's latest reply if that came from behind a queue, or else zero.
     pub path_latency: Duration,
@@ -263,6 +264,11 @@ impl Scheduler {
         self.0.lock().get_queue(lane).is_flow_slow(flow_id)
     }
 
+    pub fn is_link_scarce(&self) -> bool {
+        let state = self.0.lock();
+        state.congestion.is_recovering() && state.misses.has_had_queue()
+    }
+
     pub fn count_bytes_in_flight(&self, lane: Lane) -> u64 {
         self.0.lock().get_queue(lane).bytes_in_flight
     }
@@ -367,9 +373,13 @@ impl Waiter {
             _ => (size, size),
         };
         let is_link_contended = self.lane == Lane::Read
-            && (state.misses.has_queue()
+            && (state.misses.has_long_queue()
                 || state.get_queue(self.lane).has_flow_window(flow_id)
-                || (is_busy && state.congestion.is_recovering()));
+                || (is_busy && (state.misses.has_queue() || state.congestion.is_recovering())));
+        let expects_long_queue = state.misses.has_long_queue()
+            || (self.lane == Lane::Read
+                && size > SMALL_REQUEST_BYTES
+                && state.has_failure_within(FAILOVER_BURST_DURATION));
         let is_failover = state.has_failure_within(YIELD_DURATION);
         let queue = &mut state.queues[self.lane as usize];
         let load = Load {
@@ -380,7 +390,7 @@ impl Waiter {
             is_write: self.lane == Lane::Write,
             is_link_contended,
             path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
-            has_queue: state.misses.has_queue(),
+            expects_long_queue,
         };
         state.notify_waiters(self.lane);
         Permit {

@@ -176,6 +176,12 @@ impl Store {
         self.client.scheduler.get_background_window_bytes()
     }
 
+    /// Returns whether a peer has failed lately and the link has had a queue. A miss should then
+    /// read few bytes, even if that takes more round trips.
+    pub fn is_link_scarce(&self) -> bool {
+        self.client.scheduler.is_link_scarce()
+    }
+
     /// Holds background requests back for a moment, so that the link has no queue when the large
     /// reads of a cold open arrive. See `journal/cold-open.md`.
     pub fn reserve_link(&self) {

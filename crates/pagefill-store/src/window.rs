@@ -11,8 +11,6 @@ const MAXIMUM_BYTES: f64 = 256e6;
 /// A round is one window of bytes, and at least this many samples.
 const ROUND_SAMPLE_COUNT: f64 = 8.0;
 const TARGET_INFLATION: f64 = 0.09;
-/// The ramp stops at this inflation and reverses above it.
-const RAMP_INFLATION: f64 = 0.22;
 /// The growth of the window's logarithm in a round trip, while there is no delay.
 const RAMP_RATE: f64 = 0.4;
 /// One sample stands for at most this share of a round trip in the ramp.
@@ -34,6 +32,8 @@ pub(crate) struct Profile {
     gain: f64,
     /// A round whose mean inflation is this far above the target slows the ramp.
     ramp_end_margin: f64,
+    /// The ramp stops at this inflation and reverses above it.
+    ramp_inflation: f64,
 }
 
 pub(crate) const BACKGROUND: Profile = Profile {
@@ -41,6 +41,13 @@ pub(crate) const BACKGROUND: Profile = Profile {
     convergence_bytes: 16e3,
     gain: 0.2,
     ramp_end_margin: 0.0,
+    ramp_inflation: 0.22,
+};
+/// For fills that start after a peer's failure. All servers ramp at once, and their overshoot
+/// would shrink the windows of busy tenants' misses.
+pub(crate) const RECOVERY_BACKGROUND: Profile = Profile {
+    ramp_inflation: 0.15,
+    ..BACKGROUND
 };
 /// A tenant's window has few samples and must act before the server's, so its gain is higher.
 /// Its ramp ends later, or noise would leave tenants on one path with unequal shares.
@@ -49,13 +56,14 @@ pub(crate) const TENANT: Profile = Profile {
     convergence_bytes: 0.0,
     gain: 0.8,
     ramp_end_margin: 0.05,
+    ..BACKGROUND
 };
 /// For the misses of a busy tenant behind a queue. Its minimum holds a few pages.
 pub(crate) const MISS: Profile = Profile {
     minimum_bytes: 24e3,
     convergence_bytes: 0.0,
     gain: 0.4,
-    ramp_end_margin: 0.0,
+    ..BACKGROUND
 };
 /// For scans after a peer's failure, when the misses of many tenants need the link.
 pub(crate) const RECOVERY_PREFETCH: Profile = Profile {
@@ -116,7 +124,7 @@ impl Window {
         let weight = share.min(1.0 / ROUND_SAMPLE_COUNT);
         let ramp = self.ramp_share * RAMP_RATE * share.min(MAXIMUM_RAMP_WEIGHT);
         let step = weight * profile.gain * (target - inflation)
-            + ramp * (1.0 - inflation / RAMP_INFLATION);
+            + ramp * (1.0 - inflation / profile.ramp_inflation);
         if step < 0.0 || bytes_in_flight as f64 >= IN_USE_SHARE * self.bytes {
             self.bytes = (self.bytes * step.exp()).clamp(profile.minimum_bytes, MAXIMUM_BYTES);
         }

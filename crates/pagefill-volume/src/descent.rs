@@ -15,6 +15,8 @@ use crate::{Volume, fetch::PendingRead};
 
 /// The largest read of a descent.
 const MAX_DESCENT_BYTES: u64 = 2 << 20;
+/// The same while the link is scarce. A lost tenant has about this much of it in a round trip.
+const MAX_SCARCE_DESCENT_BYTES: u32 = 38 << 10;
 /// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
 pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
 const MAX_RECENT_PART_COUNT: usize = 256;
@@ -71,7 +73,7 @@ impl Volume {
         outline.is_some_and(|outline| outline.write_page(page).is_some())
     }
 
-    /// Starts or joins a read. Returns `None` if the server's descents hold too many bytes.
+    /// Starts or joins a read. Returns `None` if the server's descents hold too many bytes, or the link has no room for it.
     fn start_descent_read(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
@@ -82,6 +84,9 @@ impl Volume {
         }
         let budget = &self.limits.descent_bytes;
         let length = (range.end - range.start) as u32;
+        if length > MAX_SCARCE_DESCENT_BYTES && self.log.bucket.store.is_link_scarce() {
+            return None;
+        }
         let permit = budget.clone().try_acquire_many_owned(length).ok()?;
         let read = self.start_read(layer, range, 0, Priority::Urgent);
         tokio::spawn(read.clone().map(move |_| drop(permit)));

@@ -5,6 +5,7 @@ mod fill;
 #[path = "../support/network.rs"]
 mod network;
 mod overload;
+mod recovery;
 mod requests;
 mod slow_link;
 

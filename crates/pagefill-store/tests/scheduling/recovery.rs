@@ -1,0 +1,85 @@
+//! Misses in the seconds after a rack loss, while fills use the rest of the store's egress.
+
+use crate::*;
+
+const LINK_BYTES_PER_S: f64 = 25e6;
+const DURATION: Duration = Duration::from_secs(4);
+
+/// Latencies are in ms, as the median and the 99th percentile.
+#[derive(Debug)]
+struct Recovery {
+    idle: [u128; 2],
+    quiet_tenants: [u128; 2],
+    busy_tenant: [u128; 2],
+    link_use: f64,
+}
+
+/// Sends `request_count` requests in `DURATION`, each of `read_count` small reads, and returns their latencies.
+async fn send_requests(
+    select_target: impl Fn(usize) -> (Store, String),
+    request_count: usize,
+    read_count: usize,
+) -> Vec<u128> {
+    let priority = Urgent.in_round_of(read_count);
+    join_all((0..request_count).map(async |index| {
+        sleep(DURATION.mul_f64(fastrand::f64())).await;
+        let (started_at, (store, key)) = (Instant::now(), select_target(index));
+        let read = async |_| store.get_range(&key, 0..2400, priority).await.unwrap();
+        join_all((0..read_count).map(read)).await;
+        started_at.elapsed().as_millis()
+    }))
+    .await
+}
+
+/// Ten servers fill three tenants each. One more tenant misses 3 MB a second.
+async fn simulate_losses(is_long_tailed: bool) -> Recovery {
+    let (network, stores) = create_servers(10, Tuning::default());
+    network.lock().links = vec![Link::new(LINK_BYTES_PER_S)];
+    network.lock().is_long_tailed = is_long_tailed;
+    stores.iter().for_each(|store| store.set_server_count(12));
+    let select_quiet = |index: usize| (stores[index % 10].clone(), format!("a/quiet{index}"));
+    let (mut idle, mut quiet, mut busy) = (Vec::new(), Vec::new(), Vec::new());
+    let (loss_count, mut sent_bytes) = (8, 0);
+    for _ in 0..loss_count {
+        for _ in 0..2 {
+            idle.extend(send_requests(select_quiet, 200, 1).await);
+        }
+        stores.iter().for_each(Store::yield_background);
+        let initial_bytes = network.lock().sent_bytes;
+        let start_fills =
+            |store| ["a/0", "a/1", "a/2"].map(|key| Reader::start(store, key, Fill, 2));
+        let fills = Vec::from_iter(stores.iter().map(start_fills));
+        let select_busy = |_| (stores[0].clone(), "a/busy".to_owned());
+        let (quiet_latencies, busy_latencies, _) = tokio::join!(
+            send_requests(select_quiet, 200, 1),
+            send_requests(select_busy, 320, 16),
+            send_requests(select_quiet, 480, 16),
+        );
+        drop(fills);
+        quiet.extend(quiet_latencies);
+        busy.extend(busy_latencies);
+        sent_bytes += network.lock().sent_bytes - initial_bytes;
+        sleep(Duration::from_secs(61)).await;
+    }
+    let summarize = |mut latencies: Vec<u128>| {
+        latencies.sort();
+        [50, 99].map(|percent| latencies[latencies.len() * percent / 100])
+    };
+    Recovery {
+        idle: summarize(idle),
+        quiet_tenants: summarize(quiet),
+        busy_tenant: summarize(busy),
+        link_use: sent_bytes as f64 / (DURATION * loss_count).as_secs_f64() / LINK_BYTES_PER_S,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_after_a_loss_neither_hold_back_a_busy_tenant_nor_stop_hedges() {
+    for (is_long_tailed, max_busy_ms) in [(false, 350), (true, 700)] {
+        let recovery = simulate_losses(is_long_tailed).await;
+        let quiet_ratio = recovery.quiet_tenants[1] as f64 / recovery.idle[1] as f64;
+        assert!(quiet_ratio < 1.35, "{recovery:?}");
+        assert!(recovery.busy_tenant[1] < max_busy_ms, "{recovery:?}");
+        assert!(recovery.link_use > 0.85, "{recovery:?}");
+    }
+}
