@@ -74,6 +74,10 @@ Ten of the `cli` failures and six of the others are the two deterministic regres
 
 `the_key_of_a_placeholder_row_causes_no_scan_of_a_local_index_leaf` failed in 3 of 360 runs, always with 5 reads in place of 4 for its first update. That update only makes the index leaf local, and by reading, a pass of run-ahead between two arrivals guesses one more page. It is now set-up, and three later updates have the limit of 4.
 
+## A frozen server that still answered
+
+`transaction_continues_with_its_settings_savepoints_and_counters` failed in 3 of 32 runs at a load average of 90, and `client_of_one_seed_calls_the_owner_and_outlives_both` in 2 to 7 of 32. I suspected a second failover, but the logs of three failed runs had one takeover each, after the freeze. SIGSTOP stops a process only once the thread that receives it is scheduled, so its other threads could finish the transaction, and the temporary table was then rightly lost. `Server::freeze` now waits for the stop.
+
 ## What still depends on time
 
 - `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.

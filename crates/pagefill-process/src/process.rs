@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,6 +70,24 @@ impl Process {
         let mut child = self.child.lock();
         if child.try_wait()?.is_none() {
             kill_process(Pid::from_child(&child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGSTOP, and blocks until every thread has stopped or `timeout` has passed. They keep
+    /// running until the one that receives the signal is scheduled.
+    pub fn stop_threads(&self, timeout: Duration) -> Result<()> {
+        self.send_signal(Signal::STOP)?;
+        let (mut child, deadline) = (self.child.lock(), Instant::now() + timeout);
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        while child.try_wait()?.is_none()
+            && matches!(
+                waitid(WaitId::Pid(Pid::from_child(&child)), options),
+                Ok(None)
+            )
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_micros(200));
         }
         Ok(())
     }

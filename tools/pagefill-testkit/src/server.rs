@@ -93,9 +93,10 @@ impl Server {
         self.process()?.send_signal(Signal::KILL)
     }
 
-    /// Sends SIGSTOP: connections stay open and nothing answers.
+    /// Stops the process with SIGSTOP: connections stay open and nothing answers.
     pub fn freeze(&self) -> Result<()> {
-        self.process()?.send_signal(Signal::STOP)
+        self.process()?
+            .stop_threads(std::time::Duration::from_secs(5))
     }
 
     /// Sends SIGCONT.
