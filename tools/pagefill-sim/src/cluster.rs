@@ -69,6 +69,8 @@ pub struct Host {
     pub wall_clock_offset_ms: AtomicI64,
     /// The ascending times at which it started with a wiped or damaged write-ahead log.
     pub log_loss_times: Mutex<Vec<Duration>>,
+    /// A log was wiped before its last batches had a mark, so an older copy of it would pass as intact.
+    pub has_lost_unmarked_log: Mutex<bool>,
     /// Earlier states of the disk, oldest first.
     pub images: Mutex<Vec<Image>>,
     /// Held from the decision to stop the server until its successor has joined.

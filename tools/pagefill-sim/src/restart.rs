@@ -79,9 +79,11 @@ impl Cluster {
         let other_loss_count = (self.hosts.iter().enumerate())
             .filter(|(index, host)| *index != host_index && !host.log_loss_times.lock().is_empty())
             .count();
-        let is_allowed = (is_marked || damaged_log.is_empty())
+        let mut has_lost_unmarked_log = self.hosts[host_index].has_lost_unmarked_log.lock();
+        let is_allowed = ((is_marked && !*has_lost_unmarked_log) || damaged_log.is_empty())
             && (self.may_lose_all_logs || other_loss_count < 2);
         if damaged_log != log && is_allowed {
+            *has_lost_unmarked_log |= !is_marked;
             let kind = if damaged_log.is_empty() {
                 "log wiped"
             } else {
