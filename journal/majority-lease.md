@@ -52,6 +52,18 @@ Six planted bugs cover the new rules. The existing walks found one of them in 20
 
 In virtual time with a store of 55 ms (`tests/cluster/majority_lease.rs`), for each pair of roles at both levels, a read takes 174 to 341 ms and a write 669 to 777. Of that, 473 ms are the lease with its margins, and the rest is detection, the suspension and the commit.
 
+Eight real servers without load, a dev build of `926d5964`, on a machine with a load average over 60. Each cell is 3 or 4 faults, half at each level, in ms from the signal. The lost servers were killed and started again after each.
+
+| Lost | Frozen: read | Write | Killed: read | Write |
+|---|---|---|---|---|
+| Owner and standby | 410 to 481 | 741 to 781 | 301 to 376 | 528 to 587 |
+| Owner and witness | 228 to 272 | 732 to 805 | 101 to 162 | 571 to 626 |
+| Both peers | 261 to 341 | 699 to 770 | 147 to 215 | 537 to 613 |
+
+A read after a frozen owner and standby misses its 400 ms. It waits for no lease, but for two detections in turn, the witness's open, its seal and its pages. If frozen servers are resumed instead, their late pings raise the jitter margin. Writes then took 865 to 1,083 ms in five faults of an earlier build, and 3,126 in one, whose cause was not found.
+
+In two small rack-loss runs, one with the long-tailed store, 2 and 3 of 20 server processes had any lapse, at most 4 each.
+
 The fault harness ran 135 partitions, freezes and store faults on three clusters without a violation. In `partitioned_pair_reads_stale_rows.py` the write waits 1.0 s beside one member of `0fdca77`, and 2.5 s if both or the writer run it.
 
 **Cost.** In `cold_start_under_read_limit_never_recovers.py`, where three servers share 300 reads a second, the recovery went from 80 or 90 s to 90 or 100 s. Pausing the token's reads under throttling was rejected: after a rack loss each lapse adds a request for every read.

@@ -24,6 +24,8 @@ One run of 10 freezes of a forwarding server, with six servers on 8 cores of a f
 
 Two of the ten writes behind a transaction took over 200 ms. That wait is the detection, the rollback and then the write's own PUT.
 
+That tail came from the experiment, which resumed the router after each freeze. Its late pings raised the jitter margin, so 14 such writes rose from about 140 ms to 288. With the router killed and started again after each freeze, 30 took 123 ms at the median and 157 at most, on a fully busy machine. So only repeated stalls cost over 200 ms, and the margin exists to tolerate those.
+
 ## Wrong guesses
 
 - The first version made a future for each unsettled write in each request. With 256 forwarded writers on one tenant that took 29% of the CPU. The writes of one router now share one check.

@@ -14,7 +14,17 @@ A server with 300 ms disk calls, or that was stopped 95% of the time, answered p
 It sheds only if three quarters of up to 12 sampled servers are fast and under 80% CPU, and stops if fewer than half are. That caps the servers that shed without any coordination, and a slow server serves again once it is needed.
 
 ## Figures
-In `slow_server_keeps_tenants.py`, on four idle servers, the slow one's two tenants left in 2.4 to 2.7 s for either fault, in two runs each. With every disk slow, none moved. It has not been timed under load or with 70 tenants.
+In `slow_server_keeps_tenants.py`, on four idle servers, the slow one's two tenants left in 2.4 to 2.7 s for either fault, in two runs each. With every disk slow, none moved.
+
+With six servers, 400 tenants and 400 requests a second, in a dev build on a busy machine, no request failed:
+
+| Fault | Until its 65 tenants had left | p99 of their requests in the next 20 s |
+|---|---|---|
+| 300 ms for each disk call | 2.9 s | 84 ms |
+| The same for writes and syncs only | 3.9 s | 84 ms |
+| Stopped 95% of the time, two runs | 9.2 and 12.0 s | 3.3 and 5.2 s |
+
+The last misses the 5 s. In the faster run the detection took 3.4 s, and the handovers the rest, as the slow server runs them itself beside its requests. Asking the standbys to take over in one message would avoid that, and would expire open transactions.
 
 ## Slow writes
 
