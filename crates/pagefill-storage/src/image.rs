@@ -81,10 +81,11 @@ pub async fn upload_layer(
     priority: Priority,
     report_pages: Progress<'_>,
 ) -> Result<LayerImage, StorageError> {
-    let concurrency = if priority == Priority::Maintenance {
-        4
-    } else {
-        16
+    // Each segment in flight takes 16 MiB of memory.
+    let concurrency = match priority {
+        Priority::Maintenance => 4,
+        Priority::Commit => 8,
+        _ => 16,
     };
     let mut encoder = run_blocking(create_encoder).await;
     let mut uploads = tokio::task::JoinSet::new();

@@ -209,11 +209,9 @@ impl LayerEncoder {
                 self.encode_trailer()?;
             }
         }
-        let remainder = self
-            .output
-            .split_off(self.output.len().min(SEGMENT_BYTES as usize));
-        let mut segment = std::mem::replace(&mut self.output, remainder);
-        segment.shrink_to_fit();
+        // `output` can hold two segments, and an allocator need not release the end of a shrunk block.
+        let segment = self.output[..self.output.len().min(SEGMENT_BYTES as usize)].to_vec();
+        self.output.drain(..segment.len());
         self.output_offset += segment.len() as u64;
         Ok((!segment.is_empty()).then(|| segment.into()))
     }
