@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Commit latency of a hot tenant](commit-latency.md)
 - [Commit throughput and latency at the `replicated` level](commit-throughput.md)
 - [Gating a response by what it read](read-set-gating.md)
+- [Answering an open transaction before its predecessor is durable](interactive-transactions.md)
 - [Tokenizing a statement once](parse-once.md)
 - [Parsing a pipeline once](parsed-pipeline.md)
 - [Quotas and usage](quotas-and-usage.md)
