@@ -72,3 +72,44 @@ so they would save about a quarter, where the target needs a factor of four.
 The bound of 4 MiB on what the bucket lacks is unchanged. At about 14 kB of distinct pages for each commit it allows 300
 commits, plus those of the 256 waiting clients, for each PUT of 60 to 100 ms. That is 5,500 to 9,000 a second, so 10,000
 needs a weaker bound or smaller records.
+
+## Second round
+
+**Both throughput targets are still missed.** Figures are three runs without LTO on 32 cores. The host was busy in the second.
+
+### 200 tenants
+
+`cpu --skip-reads --duration 12s`, four variants at a time on separate cores, in commits for each second of CPU. The target is 2,200.
+
+| Variant | Runs | PUTs for each commit |
+|---|---|---|
+| A client's questions keep their sockets (`fe937714`) | 353; 345; 455 | 0.10; 0.13; 0.07 |
+| And pings bypass the HTTP router (`692b7040`) | 374; 459; 511 | 0.09; 0.05; 0.08 |
+| The same with `--share-client`, whose responses make most pings needless | 513; 635; 766 | 0.06; 0.06; 0.04 |
+| That again, beside the next three | 508; 245; 716 | 0.06; 0.23; 0.04 |
+| With zstd level -1 | 479; 483; 521 | |
+| With mimalloc never purging; with huge pages | 484; 498; 693 and 473; 483; 682 | |
+
+The run with the earlier client failed to start, so `fe937714` has only a profile: accepting and closing its sockets was about 5% of
+the servers' CPU. That profile had HTTP at 15%, mostly for pings, the request's path at 15%, the standby, compression and the runtime
+at 11% each, SQL at 10%, peer links at 8% and the write-ahead log at 5%. Page deltas were again not built, since bytes do not bind.
+
+### One tenant
+
+`commit --durability replicated --tenants 1 --duration 3s --templates 50MB`, 256 clients through random servers. The target is 10,000.
+
+| Variant | Commits a second |
+|---|---|
+| **Pages count toward the 4 MiB as they are** | 3,342; 3,109; 3,058 |
+| As compressed | 3,912; 3,645; 3,584 |
+| And a record at a quarter of the bound, not half | 3,694; 2,728; 3,697 |
+| No bound at all | 3,633; 2,676; 3,598 |
+
+The last two rows are of runs without the earlier phases. They show that the guess above was wrong: the bound is not what holds the
+rate near 4,000. Compressed counting gained 17% and was not kept. Even with a floor of a quarter of their size, a triple loss could
+take 16 MiB of pages where 4 are promised, and two tests of that promise failed.
+
+Requests wait about 40 ms for the writer, which is busy for under a third of the time, in bursts with gaps of 5 to 30 ms. Keeping the
+write lock between batches gave 4,554 and 4,338 against 4,452 and 4,080 on a busy machine, which is within the noise, and was dropped.
+The next suspect is `settle_writes`. Each request scans every registered write under the mutex that the writer takes twice for each
+commit. It was 7% of all servers' CPU, and half of their context switches outside the runtime.

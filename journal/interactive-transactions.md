@@ -35,6 +35,10 @@ The verifier adds a `_rowid_` column to an `INSERT` with a column list and `VALU
 name the rowid. The new one is first, so a rowid that the statement computes is never replaced. It is last only in a single row
 without a subquery, where it replaces the `NULL` that Drizzle sends.
 
+The first version took any rowid, which was a dirty read. SQLite reuses the rowids of deleted last rows, so a `REPLACE` with one
+deleted the durable row in the verifier too, and both showed it gone. I had seen that case and judged only the statement's own
+result. A review found it; neither the simulation nor the fault harness sends such a statement. A rowid must now exceed all durable ones.
+
 ## What still waits
 
 - A query outside a transaction, as SQLAlchemy sends by default. It holds no lock. Its answer is final, so it would have to be the
@@ -79,4 +83,4 @@ The simulation ignored what a failed transaction had read, and now records it. W
 
 Without the bug, the fault harness passed and no history of 3,100 schedules had a violation. Four ended in a lock timeout that no
 recent fault explained. Their keyed clients had given up a `BEGIN IMMEDIATE`, whose late copy then held the lock for the idle
-timeout, which made more clients give up. The simulation now counts that as a cause.
+timeout, which made more clients give up. That build had no deadlines in timed keys yet.
