@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use tokio::time::Instant;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
 
 use super::Router;
 use super::delivery::Delivery;
 use super::key::Key;
 use crate::codec::{Failure, Remedy};
 use crate::request::Request;
-use crate::{Config, ErrorKind};
+use crate::{Config, Error, ErrorKind};
 
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
 /// No copy is this long on its way, so a settlement that keeps failing blocks requests no longer.
@@ -28,6 +29,8 @@ pub(super) struct UnsettledRequest {
     body: Bytes,
     key: Key,
     abandoned_at: Instant,
+    /// Locked during an attempt. If each waiting request made its own, timeouts would multiply the load.
+    is_settled: Mutex<bool>,
 }
 
 impl Router {
@@ -46,6 +49,7 @@ impl Router {
             body,
             key,
             abandoned_at: Instant::now(),
+            is_settled: Mutex::default(),
         });
         if may_commit {
             (self.tenant.lock_state().unsettled_requests).push(unsettled.clone());
@@ -67,6 +71,16 @@ impl Router {
         unsettled: &Arc<UnsettledRequest>,
         deadline: Instant,
     ) -> Result<(), Failure> {
+        let Ok(mut is_settled) = timeout_at(deadline, unsettled.is_settled.lock()).await else {
+            let message = format!(
+                "the outcome of an earlier write to the tenant is still unknown: the timeout is {:?}",
+                self.config.timeout
+            );
+            return Err(Failure::not_run(Error::new("TIMEOUT", message)));
+        };
+        if *is_settled {
+            return Ok(());
+        }
         let router = Self {
             config: unsettled.config.clone(),
             ..self.clone()
@@ -87,6 +101,7 @@ impl Router {
             }
             _ => {}
         }
+        *is_settled = true;
         let mut state = self.tenant.lock_state();
         (state.unsettled_requests).retain(|other| !Arc::ptr_eq(other, unsettled));
         Ok(())

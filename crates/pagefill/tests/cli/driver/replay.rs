@@ -228,6 +228,27 @@ async fn transaction_is_not_replayed_after_a_restore_in_place() {
 }
 
 #[tokio::test]
+async fn concurrent_reads_share_the_settlement_of_a_cancelled_write() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_keys = true;
+    let fault = Fault {
+        is_forwarded: false,
+        symptom: Symptom::Silence,
+    };
+    proxy.inject_fault(fault, 1);
+    assert!((proxy.cancel_if_silent(connection.execute(INSERT, ())).await).is_none());
+    let reads = (0..10).map(|_| async {
+        let mut connection = service.client.connect(&proxy.create_config(TENANT));
+        assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 0);
+    });
+    futures::future::join_all(reads).await;
+    let requests = proxy.lock_state().requests.clone();
+    let copies = requests.iter().filter(|body| body.contains(INSERT));
+    assert_eq!(copies.count(), 2, "{requests:?}");
+}
+
+#[tokio::test]
 async fn refusal_with_retry_after_is_repeated_within_a_limit() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
