@@ -18,6 +18,8 @@ use crate::{
 
 /// A read waits this long for the group before it asks the bucket.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(25);
+/// It waits this many mean round trips more. On a busy server, a probe for each late vote would add to the load.
+const VOTE_ROUND_TRIP_COUNT: u32 = 4;
 /// Longer than an owner takes to replace two failed peers.
 const UNDECIDED_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -164,7 +166,7 @@ impl Reads {
             _ => self.query_other_peer(head, member, step),
         };
         let timeout = match can_use_free_slot(head, role) {
-            true => VOTE_TIMEOUT,
+            true => VOTE_TIMEOUT + VOTE_ROUND_TRIP_COUNT * step.now.peer_round_trip,
             false => get_peer_timeout(head, step.id),
         };
         if self.probed_round < self.last_round
