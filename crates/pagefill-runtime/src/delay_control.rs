@@ -24,6 +24,10 @@ const MAX_SERVICE_GAP: Duration = Duration::from_millis(50);
 pub struct DelayControl {
     /// A shorter queue refuses nothing: a few clients with slow requests are not an overload.
     min_waiter_count: usize,
+    /// That holds only while `last_delay` is below this.
+    max_short_delay: Duration,
+    /// How long the last granted request has waited, unless the queue has been empty since.
+    last_delay: Duration,
     /// Decaying sums over the grants to waiters, in seconds.
     served_cost: f64,
     service_time: f64,
@@ -42,6 +46,8 @@ impl DelayControl {
         let service_time = TARGET_DELAY.as_secs_f64() / 4.0;
         Self {
             min_waiter_count,
+            max_short_delay: Duration::MAX,
+            last_delay: Duration::ZERO,
             served_cost: service_time * core_count as f64,
             service_time,
             service_start: None,
@@ -52,8 +58,16 @@ impl DelayControl {
         }
     }
 
+    /// For a queue of cheap requests, in which few waiters and a long delay mean that the server is slow.
+    pub fn with_max_short_delay(self, max_short_delay: Duration) -> Self {
+        Self {
+            max_short_delay,
+            ..self
+        }
+    }
+
     pub fn is_short_queue(&self, waiter_count: usize) -> bool {
-        waiter_count < self.min_waiter_count
+        waiter_count < self.min_waiter_count && self.last_delay < self.max_short_delay
     }
 
     /// Fails with the predicted delay if a request that has `cost_ahead` before it must be refused.
@@ -95,8 +109,9 @@ impl DelayControl {
         should_drop
     }
 
-    /// Records a grant to a waiter.
-    pub fn record_grant(&mut self, cost: Duration, now: Instant) {
+    /// Records a grant to a request that has waited for `delay`.
+    pub fn record_grant(&mut self, cost: Duration, delay: Duration, now: Instant) {
+        self.last_delay = delay;
         let gap = (now - self.service_start.replace(now).unwrap_or(now)).min(MAX_SERVICE_GAP);
         let decay = 1.0 - gap.div_duration_f64(RATE_INTERVAL);
         self.served_cost = self.served_cost * decay + cost.as_secs_f64().max(1e-6);
@@ -106,6 +121,7 @@ impl DelayControl {
     pub fn record_empty_queue(&mut self) {
         (self.service_start, self.over_target_since) = (None, None);
         (self.burst_count, self.drop_credit) = (0, 0);
+        self.last_delay = Duration::ZERO;
     }
 }
 
@@ -122,7 +138,15 @@ mod tests {
         service_ms: u64,
         count_arrivals: impl Fn(u64) -> usize,
     ) -> [Vec<Duration>; 2] {
-        let (mut control, start) = (DelayControl::new(1, 8), Instant::now());
+        simulate_controlled_queue(DelayControl::new(1, 8), service_ms, count_arrivals)
+    }
+
+    fn simulate_controlled_queue(
+        mut control: DelayControl,
+        service_ms: u64,
+        count_arrivals: impl Fn(u64) -> usize,
+    ) -> [Vec<Duration>; 2] {
+        let start = Instant::now();
         let (mut queue, mut served, mut refused) = (VecDeque::new(), Vec::new(), Vec::new());
         for time_ms in 0..10_000 {
             let now = start + Duration::from_millis(time_ms);
@@ -137,7 +161,7 @@ mod tests {
                 && let Some(arrived_at) = queue.pop_front()
             {
                 if !control.should_drop(now - arrived_at, queue.len()) {
-                    control.record_grant(COST, now);
+                    control.record_grant(COST, now - arrived_at, now);
                     served.push(now - arrived_at);
                     break;
                 }
@@ -164,6 +188,16 @@ mod tests {
             assert!(get_99th_percentile(served) < Duration::from_millis(100));
             assert_eq!(get_99th_percentile(refused), Duration::ZERO);
         }
+    }
+
+    #[test]
+    fn slow_server_refuses_although_its_queue_is_short() {
+        let control = DelayControl::new(1, 1024).with_max_short_delay(Duration::from_millis(500));
+        let [served, refused] =
+            simulate_controlled_queue(control, 20, |time_ms| usize::from(time_ms % 10 == 0));
+        assert_eq!(served.len(), 500);
+        assert!(!refused.is_empty());
+        assert!(get_99th_percentile(served) < Duration::from_millis(1100));
     }
 
     #[test]

@@ -32,6 +32,8 @@ const TENANT_TURN_US: u64 = 150;
 const SERVER_TURN_US: u64 = 2000;
 /// No request has arrived for this long, so the runtime has no backlog.
 const IDLE_GAP: Duration = Duration::from_micros(500);
+/// Once requests wait this long for a turn, however few they are, the server refuses new ones.
+const MAX_TURN_DELAY: Duration = Duration::from_millis(750);
 /// A statement that is stuck in a function or in the disk loses its core after one or two such periods.
 const CORE_LEASE_DURATION: Duration = Duration::from_millis(100);
 /// A tenant that fills a queue gets its refusals this late, which paces clients that retry at once.
@@ -250,13 +252,19 @@ impl Scheduler {
 
     fn new(core_count: usize, worker_count: usize) -> Arc<Self> {
         let create_lane = |resource: Resource| {
-            let (core_count, min_waiter_count) = match resource {
-                Resource::Turn => (worker_count, 512 * worker_count.min(2)),
-                _ => (core_count, 3 * core_count.min(16)),
+            let (core_count, delay_control) = match resource {
+                Resource::Turn => {
+                    let control = DelayControl::new(worker_count, 512 * worker_count.min(2));
+                    (worker_count, control.with_max_short_delay(MAX_TURN_DELAY))
+                }
+                _ => (
+                    core_count,
+                    DelayControl::new(core_count, 3 * core_count.min(16)),
+                ),
             };
             Lane {
                 queue: FairQueue::new(resource.get_capacity(core_count as u64)),
-                delay_control: DelayControl::new(core_count, min_waiter_count),
+                delay_control,
                 generation: 0,
                 period: 0,
                 old_unit_count: 0,
@@ -394,7 +402,7 @@ impl Scheduler {
                     Err(lane.create_refusal(resource, demand.tenant, delay)),
                 ));
             } else {
-                lane.delay_control.record_grant(demand.cost, now);
+                lane.delay_control.record_grant(demand.cost, delay, now);
                 answers.push((
                     waiter.sender,
                     Ok(self.create_permit(lane, resource, demand)),
