@@ -32,10 +32,18 @@ const FULL_LIMIT_LATENCY: Duration = Duration::from_millis(500);
 /// So many requests with few bytes in all may always be in flight, such as a log probe or pipelined commits.
 const SMALL_FLOW_REQUEST_COUNT: usize = 16;
 
-/// Orders a flow's waiters: whether the request is large, then its arrival number.
-type WaiterOrder = (bool, u64);
+/// Orders a flow's waiters: by their size class, then by their arrival number.
+type WaiterOrder = (SizeClass, u64);
 /// The rank, bytes in flight, turn and id of flows that have a waiter and may send.
 type ReadySet = BTreeSet<(Reverse<i8>, u64, u64, u64)>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SizeClass {
+    /// A manifest or a log record. A takeover needs those, and must not wait for a backlog of misses.
+    Unknown,
+    Small,
+    Large,
+}
 
 /// The requests of one tenant in one lane.
 #[derive(Default)]
@@ -202,9 +210,14 @@ impl FairQueue {
         self.update_flow(flow_id, |flow| flow.rank = rank);
     }
 
-    pub fn insert_waiter(&mut self, flow_id: u64, is_large: bool, notify: Arc<Notify>) -> Ticket {
+    pub fn insert_waiter(&mut self, flow_id: u64, size: u64, notify: Arc<Notify>) -> Ticket {
         self.sequence_number += 1;
-        let order = (is_large, self.sequence_number);
+        let class = match size {
+            0 => SizeClass::Unknown,
+            1..=SMALL_REQUEST_BYTES => SizeClass::Small,
+            _ => SizeClass::Large,
+        };
+        let order = (class, self.sequence_number);
         self.update_flow(flow_id, |flow| flow.waiters.insert(order, notify));
         Ticket { flow_id, order }
     }
@@ -266,5 +279,21 @@ impl FairQueue {
             flow.request_count -= 1;
             flow.bytes_in_flight -= size;
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_of_a_whole_object_passes_earlier_misses_of_its_tenant() {
+        let mut queue = FairQueue::new(512);
+        let [large, small, whole] =
+            [1 << 20, 4096, 0].map(|size| queue.insert_waiter(1, size, Arc::default()));
+        for expected in [whole, small, large] {
+            assert!(queue.find_first_waiter(false).unwrap().0 == expected);
+            queue.remove_waiter(expected);
+        }
     }
 }

@@ -239,10 +239,10 @@ impl Scheduler {
 
     /// Queues a request for `size` bytes of tenant `flow_id`.
     pub fn enqueue_request(&self, lane: Lane, flow_id: u64, size: u64) -> Waiter {
-        let (notify, is_large) = (Arc::new(Notify::new()), size > SMALL_REQUEST_BYTES);
+        let notify = Arc::new(Notify::new());
         let state = &mut *self.0.lock();
         let queue = &mut state.queues[lane as usize];
-        let ticket = queue.insert_waiter(flow_id, is_large, notify.clone());
+        let ticket = queue.insert_waiter(flow_id, size, notify.clone());
         let latency = state.slow_paths.get_delay(flow_id).wait;
         if !latency.is_zero() {
             queue.update_flow(flow_id, |flow| flow.latency = flow.latency.max(latency));
