@@ -29,6 +29,9 @@ use crate::{
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// An incomplete listing is repeated, as the corruption may have happened in transit.
 const MAX_LISTING_COUNT: usize = 4;
+/// Further senders share a listing of all records. When a fleet starts, a listing for each pair of
+/// servers exceeds the store's request rate.
+const MAX_SEPARATE_VERIFICATION_COUNT: usize = 3;
 const KEY_READ_CONCURRENCY: usize = 64;
 /// A rack holds more peers in a larger cluster. The spread is 6 s for 600 servers.
 const SPREAD_PER_MEMBER: Duration = Duration::from_millis(10);
@@ -219,8 +222,17 @@ impl Registry {
     }
 
     /// Fails unless the bucket has the record of `sender`, which is then a member. If `is_joining`, an earlier result does not count.
-    pub async fn verify_sender(&self, sender: u64, is_joining: bool) -> Result<(), Rejection> {
-        let verify = self.read_membership_status(sender, is_joining);
+    pub async fn verify_sender(
+        self: &Arc<Self>,
+        sender: u64,
+        is_joining: bool,
+    ) -> Result<(), Rejection> {
+        let verify = async {
+            if !is_joining && self.verifications.lock().len() >= MAX_SEPARATE_VERIFICATION_COUNT {
+                _ = self.refresh_records().await?;
+            }
+            self.read_membership_status(sender, is_joining).await
+        };
         let result = timeout(VERIFICATION_TIMEOUT, verify).await;
         (self.verifications.lock()).retain(|_, lock| Arc::strong_count(lock) > 1);
         match result {

@@ -3,7 +3,10 @@ use std::fmt;
 use futures::stream::BoxStream;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    memory::InMemory,
+    path::Path,
+    throttle::{ThrottleConfig, ThrottledStore},
 };
 use pagefill_store::Tuning;
 
@@ -19,6 +22,7 @@ struct CorruptingStore {
     replacements: Mutex<Vec<String>>,
     /// A GET of this key is rejected.
     denied_key: Mutex<String>,
+    listing_count: Mutex<usize>,
 }
 
 impl fmt::Display for CorruptingStore {
@@ -62,6 +66,7 @@ impl ObjectStore for CorruptingStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        *self.listing_count.lock() += 1;
         let replacement = self.replacements.lock().pop();
         let replace_key = move |mut metadata: ObjectMeta| {
             if let Some(key) = &replacement {
@@ -187,4 +192,35 @@ async fn denied_read_of_a_key_that_cannot_be_a_record_repeats_the_listing() {
         ));
         assert_eq!(registry.read_members().await.unwrap().len(), 2);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_unknown_senders_share_a_listing() {
+    let format_key = |incarnation: u64| {
+        let record = MemberRecord {
+            identity: create_identity(&incarnation.to_string(), incarnation),
+            versions: Default::default(),
+            cluster_name: Some("c".to_owned()),
+            client_url: None,
+        };
+        record.format_key()
+    };
+    let keys = Vec::from_iter((1..=100).map(format_key));
+    let (objects, _) = create_store(&Vec::from_iter(keys.iter().map(String::as_str))).await;
+    let config = ThrottleConfig {
+        wait_list_per_entry: Duration::from_millis(1),
+        ..Default::default()
+    };
+    let slow_objects = Arc::new(ThrottledStore::new(objects.clone(), config));
+    let store = Store::from_object_store(slow_objects, Tuning::default());
+    let registry = Arc::new(Registry::new(
+        store,
+        create_identity("a", 0),
+        "c".to_owned(),
+    ));
+    let verifications = (1..=101).map(|sender| registry.verify_sender(sender, false));
+    let results = future::join_all(verifications).await;
+    assert!(results[..100].iter().all(Result::is_ok));
+    assert!(matches!(results[100], Err(Rejection::OtherBucket)));
+    assert!(*objects.listing_count.lock() < 10, "{objects:?}");
 }
