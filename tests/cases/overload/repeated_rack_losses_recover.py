@@ -43,8 +43,6 @@ def check_report(report: dict[str, Any], loss_count: int) -> str:
     counts, summary, last_loss = report["counts"], report["summary"], f"loss {loss_count:02}"
     if counts.get("losses that a client could not measure"):
         raise RuntimeError("a loss was not measured; see the client's log")
-    if counts.get("clients that exceeded --read-back-timeout"):
-        raise BugFound("expected the read-back to end within 30 s; it did not")
     if wrong_rows := [name for name, row in summary.items() if row["wrong_count"]]:
         raise BugFound(f"expected no wrong answer; got some in {wrong_rows}")
     final_rows = [name for name in summary if name.startswith("read-back") or name.endswith("seconds 60 and later")]

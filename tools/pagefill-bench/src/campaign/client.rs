@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use pagefill_testkit::StoreLocation;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until};
 
 use super::coordinator::Stage;
 use super::hosts::{Host, LOG_INTERVAL, measure_machine_load, wait_for_store};
@@ -82,7 +82,7 @@ pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
     let failing_racks = arguments.list_down_racks(Duration::ZERO..Duration::MAX);
     let mut report = client.load_histories(&failing_racks).await?;
     client.wait_for_standbys(&arguments.losses[0].racks).await?;
-    coordinator.set_stage(Stage::Ready);
+    coordinator.report_stage(Stage::Ready).await?;
 
     let (origin, end) = (
         coordinator.locate_offset(Duration::ZERO).await?,
@@ -95,13 +95,9 @@ pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
     );
     report.merge(traffic_report);
     report.merge(loss_report);
-    let read_back = client.verify_writes(arguments.list_down_racks(end..end));
-    match timeout(arguments.read_back_timeout, read_back).await {
-        Ok(read_back_report) => report.merge(read_back_report),
-        Err(_) => report.add_count("clients that exceeded --read-back-timeout", 1),
-    }
+    report.merge(client.verify_writes(arguments.read_back_timeout).await);
     tracing::info!("finished the read-back of the writes");
-    coordinator.set_stage(Stage::Finished);
+    coordinator.report_stage(Stage::Finished).await?;
     Ok(report)
 }
 
@@ -202,7 +198,7 @@ async fn measure_loss(
         interval: fault_time..fault_time + (scheduled.end - scheduled.start),
         fill_end: fault_time + (fill_end - scheduled.start),
         down_racks: arguments.list_down_racks(scheduled.start - LEAD_TIME..scheduled.end),
-        later_down_racks: arguments.list_down_racks(scheduled.end..fill_end),
+        later_down_racks: arguments.list_down_racks(scheduled.end..fill_end + LEAD_TIME),
     };
     let wait_for_fault = async {
         sleep_until_precisely(fault_time + arguments.first_request_delay).await;

@@ -163,8 +163,9 @@ impl Coordinator {
         }
     }
 
-    pub fn set_stage(&self, stage: Stage) {
+    pub async fn report_stage(&self, stage: Stage) -> Result<()> {
         *self.stage.lock() = stage;
+        self.exchange_reports(1).await.map(drop)
     }
 
     /// Reports this host's stage `probe_count` times. Returns the midpoint of the shortest round
@@ -212,7 +213,7 @@ impl Coordinator {
             .chars()
             .take(MAX_ERROR_LENGTH)
             .collect();
-        self.set_stage(Stage::Failed(message));
+        *self.stage.lock() = Stage::Failed(message);
         _ = self.send_probes(1).await;
     }
 

@@ -20,7 +20,7 @@ use crate::report::Report;
 use crate::traffic::sleep_until_precisely;
 
 /// Hosts start their servers one after another, with this much time for each server.
-const START_INTERVAL: Duration = Duration::from_millis(20);
+const START_INTERVAL: Duration = Duration::from_millis(50);
 /// The clock is read again this long before each fault.
 pub const SYNCHRONIZATION_LEAD: Duration = Duration::from_secs(4);
 /// The interval after a fault over which a host's CPU use is measured.

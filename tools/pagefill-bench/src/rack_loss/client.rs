@@ -33,6 +33,8 @@ const SHORT_HISTORY_DIVISOR: u64 = 10;
 /// A tenant with more than this multiple of the mean traffic has a longer history, in proportion.
 const BUSY_TENANT_FACTOR: f64 = 4.0;
 const UNTIMED_REQUESTS_PER_SERVER: usize = 20;
+/// Of one client to one server. With fewer, the busiest tenants' histories take minutes.
+const MIN_UNTIMED_CONCURRENCY: usize = 6;
 const UNTIMED_ATTEMPT_COUNT: usize = 5;
 const STATUS_CONCURRENCY: usize = 16;
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -310,7 +312,8 @@ impl LoadClient {
             progress.count_step();
             result.expect("the task does not panic")
         };
-        let concurrency = UNTIMED_REQUESTS_PER_SERVER.div_ceil(self.role.client_count);
+        let concurrency =
+            (UNTIMED_REQUESTS_PER_SERVER / self.role.client_count).max(MIN_UNTIMED_CONCURRENCY);
         let loops = (queues.into_values()).map(|queue| {
             stream::iter(queue)
                 .map(&send_request)
@@ -358,27 +361,24 @@ impl LoadClient {
             .expect("the task does not panic")
     }
 
-    /// Reads every written row and every audit log, so that a lost or repeated write is a wrong answer.
-    pub async fn verify_writes(&self, down_racks: Vec<usize>) -> Report {
-        if let Err(error) = self.refresh_statuses(&down_racks).await {
-            tracing::warn!("cannot list the tenants: {error:#}");
-        }
-        let mut report = Report::default();
-        let rows = self.tenants.iter().flat_map(|active| {
-            let ordinals = active.tenant.list_written_ordinals().into_iter();
-            ordinals.map(|ordinal| (active.clone(), ordinal))
-        });
-        let reads = self.send_untimed(
-            "reading rows back",
-            rows.collect(),
-            |active, ordinal| async move { retry_request(|| active.read_row(ordinal)).await },
-        );
-        report.add_samples("read-back of written rows", reads.await);
+    /// Reads every audit log and every written row, so that a lost or repeated write is a wrong
+    /// answer. A read that has not started within `timeout` counts as an error.
+    pub async fn verify_writes(&self, timeout: Duration) -> Report {
+        let (mut report, deadline) = (Report::default(), Instant::now() + timeout);
+        let omit_read = || {
+            Sample::finish(
+                Instant::now(),
+                Outcome::Error("the read-back timed out".to_owned()),
+            )
+        };
         let tenants = self.tenants.iter().map(|active| (active.clone(), ()));
         let checks = self.send_untimed(
             "reading audit logs",
             tenants.collect(),
             |active, ()| async move {
+                if Instant::now() > deadline {
+                    return omit_read();
+                }
                 let (tenant, connections) = (&active.tenant, &active.connections);
                 retry_request(|| async {
                     tenant
@@ -389,6 +389,21 @@ impl LoadClient {
             },
         );
         report.add_samples("read-back of audit logs", checks.await);
+        let rows = self.tenants.iter().flat_map(|active| {
+            let ordinals = active.tenant.list_written_ordinals().into_iter();
+            ordinals.map(|ordinal| (active.clone(), ordinal))
+        });
+        let reads = self.send_untimed(
+            "reading rows back",
+            rows.collect(),
+            |active, ordinal| async move {
+                if Instant::now() > deadline {
+                    return omit_read();
+                }
+                retry_request(|| active.read_row(ordinal)).await
+            },
+        );
+        report.add_samples("read-back of written rows", reads.await);
         let write_counts = self
             .tenants
             .iter()
@@ -403,7 +418,7 @@ impl ClientRole {
     /// requests of a large fleet would otherwise collect at the slowest shard.
     fn get_concurrency(&self) -> usize {
         let total = (UNTIMED_REQUESTS_PER_SERVER * self.plans.len())
-            .min(128 * self.shard_urls.len().max(3));
+            .min(384.max(256 * self.shard_urls.len()));
         total.div_ceil(self.client_count)
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -45,7 +45,7 @@ pub struct Loss {
     pub fill_end: Instant,
     /// The racks that are down at any time from the preparation to the end of `interval`.
     pub down_racks: Vec<usize>,
-    /// The racks that are down at any time from then until `fill_end`.
+    /// The racks that are down at any time from then until the fills have been paused.
     pub later_down_racks: Vec<usize>,
 }
 
@@ -381,10 +381,20 @@ impl LoadClient {
             ),
             incomplete.len(),
         );
-        let pauses = survivors.run_for_each(&incomplete, |name| {
-            survivors.select_admin().run_action(name, "fill/pause")
+        // One failure must not leave the other fills running.
+        let pauses = survivors.run_for_each(&incomplete, async |name| {
+            Ok(survivors
+                .select_admin()
+                .run_action(name, "fill/pause")
+                .await
+                .is_err())
         });
-        pauses.await.context("cannot pause the fills")?;
+        let failure_count = pauses
+            .await?
+            .into_iter()
+            .filter(|has_failed| *has_failed)
+            .count();
+        report.add_count("fills that could not be paused", failure_count);
         Ok(report)
     }
 

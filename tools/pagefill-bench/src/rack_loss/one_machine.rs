@@ -20,6 +20,7 @@ use crate::tokens::{Tokens, create_key_file};
 
 const SECOND: Duration = Duration::from_secs(1);
 const WARM_UP: Duration = Duration::from_secs(5);
+const READ_BACK_TIMEOUT: Duration = Duration::from_secs(600);
 const CALIBRATION_STEP_COUNT: usize = 4;
 const CALIBRATION_STEP: Duration = Duration::from_secs(3);
 const INITIAL_RATE_PER_CORE: f64 = 150.0;
@@ -204,7 +205,7 @@ impl Machine<'_> {
             client.wait_for_members().await?;
             deletion.await?;
         }
-        report.merge(client.verify_writes(Vec::new()).await);
+        report.merge(client.verify_writes(READ_BACK_TIMEOUT).await);
         for rack in &racks {
             rack.report_processes(&mut report)?;
         }
