@@ -12,7 +12,7 @@ use pagefill_storage::{FrameRun, Layer, LayerStack, run_blocking};
 use pagefill_store::Priority;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Volume, VolumeError};
 
@@ -30,14 +30,23 @@ const MAX_INLINE_DECODING_BYTES: u64 = 32 << 10;
 /// A longer read that a client waits for is decoded in pieces of this size, on several threads.
 const URGENT_DECODING_BYTES: usize = 384 << 10;
 const URGENT_DECODING_THREAD_COUNT: usize = 4;
+/// This many misses that have waited this long are a backlog, and not the store's long tail.
+const BACKLOG_READ_COUNT: usize = 4;
+const BACKLOG_DELAY: Duration = Duration::from_secs(1);
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Resolves once the pages of a ranged read are readable.
 pub(crate) type PendingRead = Shared<BoxFuture<'static, Result<(), VolumeError>>>;
 
+struct ListedRead {
+    read: PendingRead,
+    /// `None` for read-ahead, behind which no other miss waits.
+    missed_at: Option<Instant>,
+}
+
 /// Foreground reads in flight, by layer, start and end. Fill reads are not listed: a miss never waits for one.
 #[derive(Default)]
-pub(crate) struct PendingReads(Mutex<BTreeMap<(LayerId, u64, u64), PendingRead>>);
+pub(crate) struct PendingReads(Mutex<BTreeMap<(LayerId, u64, u64), ListedRead>>);
 
 impl PendingReads {
     /// Returns a read that covers `range`, if one starts at or just before it.
@@ -49,7 +58,7 @@ impl PendingReads {
             .take(4);
         earlier_reads
             .find(|((_, _, end), _)| *end >= range.end)
-            .map(|(_, read)| read.clone())
+            .map(|(_, listed)| listed.read.clone())
     }
 }
 
@@ -204,8 +213,23 @@ impl Volume {
             .map(|result| result.unwrap_or(Err(VolumeError::Closed)))
             .boxed()
             .shared();
-        pending_reads.insert(key, read.clone());
+        let listed = ListedRead {
+            read: read.clone(),
+            missed_at: (priority != Priority::Prefetch).then(Instant::now),
+        };
+        pending_reads.insert(key, listed);
         read
+    }
+
+    /// Returns whether, after a peer's failure, this tenant misses more than its share of the link carries.
+    pub fn has_miss_backlog(&self) -> bool {
+        if !self.log.bucket.store.is_link_scarce() {
+            return false;
+        }
+        let (reads, now) = (self.pending_reads.0.lock(), Instant::now());
+        let miss_times = reads.values().filter_map(|listed| listed.missed_at);
+        let mut overdue_times = miss_times.filter(|time| now - *time > BACKLOG_DELAY);
+        overdue_times.nth(BACKLOG_READ_COUNT - 1).is_some()
     }
 
     /// Starts reading the overflow chains of `pages`, which a query would miss a round trip later.

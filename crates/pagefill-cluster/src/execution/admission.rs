@@ -167,12 +167,21 @@ impl Admission {
         Err(report_overload("owner_lookups", scope, message))
     }
 
-    /// Refuses an admitted request that has missed a page, when too many others have.
+    /// Refuses an admitted request that has missed a page, when too many others have or their misses are overdue.
     pub(super) fn admit_cold_request(
         &self,
         replica: &Replica,
         byte_count: usize,
     ) -> Result<Permit, RequestError> {
+        // Its misses would queue until its deadline, and be read although nobody waits for them.
+        if replica.volume.has_miss_backlog() {
+            let message = "the tenant's misses exceed its share of the object store's bandwidth";
+            return Err(report_overload(
+                "store_bandwidth",
+                LimitScope::Tenant,
+                message.to_owned(),
+            ));
+        }
         let demand = replica.create_request_demand(byte_count);
         let activity = "waiting for the object store";
         (self.scheduler).acquire_or_refuse(Resource::ColdRequest, demand, activity)

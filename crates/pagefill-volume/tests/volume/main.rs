@@ -13,6 +13,7 @@ mod mutation;
 mod peer;
 mod resources;
 mod scan;
+mod scarce_link;
 mod server;
 mod sketches;
 #[allow(dead_code)]
