@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The store and the fill
 
 - [Misses under a saturated egress](misses-first.md)
+- [The store's bytes after a rack loss](egress-after-a-loss.md)
 - [The order of the fill](fill-order.md)
 - [Scheduling the fill against misses](fill-scheduler.md)
 - [Hedges, retries and yielding in a failover](hedged-requests.md)
