@@ -53,6 +53,20 @@ The link stays over 90% busy. With a long tail, servers had discarded correct ba
 | Not shrinking a miss window that is mostly empty | No gain |
 | The variance of all samples, instead of their differences | A queue inflated it, and a wrong baseline stayed |
 
+With real servers, and with other changes to takeovers, later reads took 81 / 468 ms, and 86 / 677 with the long tail, against 86 / 549 before. So **those runs show no gain from this change** beyond their noise. Other tenants' misses took 67 / 117 ms, which is 1.17 and 1.4 times idle.
+
+## Tenants with no standby cache
+
+With `--standby-cache-percent 0` for all tenants, two losses a run. Behind a queue after a failure, a miss now uses the page index instead of reading a subtree, and a cold request is refused once four of its tenant's misses have waited for 1 s.
+
+| | `b1ac2c93`, two runs | With both |
+|---|---|---|
+| kB for a first answer | 1,050; 1,350 | 693 |
+| Lost tenants' reads that failed | 57%; 59% | 42% |
+| First answers that failed | 11 of 56; 12 of 64 | 12 of 60 |
+
+**Requests still time out.** Each tenant's first subtrees are requested before any queue shows, and without an index each leaf costs several reads. The two changes were not measured apart. No request was refused at the default cache. The misses of an expired request are still read.
+
 ## Handshakes
 
 With the long tail, first answers of `b1ac2c93` took 145 / 340 ms with handshakes of 20 ms and 146 / 340 without. That bounds the gain of more warm connections at the noise of one run, about 15 ms, so they were not built. The stand-in keeps idle connections, so a server had 32; on S3 it has 8. Opening one without a request would mean replacing the HTTP client of `object_store`, with its proxy and certificate settings.
