@@ -103,6 +103,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Deterministic simulation](simulation.md)
 - [One history checker, which enforces that a read settles a write](history-checker.md)
 - [Checking the promises from outside](promise-check.md)
+- [Checking large transactions, provisioning and the command-line clients](feature-check.md)
 - [Why the fault harness missed the defects of 5647c01](fault-workloads.md)
 - [Continuous integration](continuous-integration.md)
 - [Flaky tests](flaky-tests.md)
