@@ -47,7 +47,7 @@ pub struct LoadOptions {
         default_value_if("preset", "full", "1GB")
     )]
     pub median_size: ByteSize,
-    #[arg(long, default_value = "120", default_value_if("preset", "full", "768"))]
+    #[arg(long, default_value = "120", default_value_if("preset", "full", "512"))]
     pub tenants: usize,
     /// Distinct draws that a tenant has sent before it is lost; more for the busiest tenants
     #[arg(long, default_value_t = 50)]
