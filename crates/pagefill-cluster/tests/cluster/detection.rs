@@ -190,10 +190,7 @@ async fn replicated_takeover_tests_the_store_while_it_waits_for_the_owner() {
     cluster.insert_rows(standby, 1).await;
     // The takeover timeout is 45 ms, and the seal follows it.
     let duration = started_at.elapsed();
-    assert!(
-        duration < 45 * MILLISECOND + 2 * STORE_DELAY,
-        "{duration:?}"
-    );
+    assert!(duration < 60 * MILLISECOND + STORE_DELAY, "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -257,6 +257,7 @@ async fn requests_resume_promptly_after_an_outage() {
 #[tokio::test(start_paused = true)]
 async fn first_round_of_a_tenant_in_a_failover_is_sent_at_once_unlike_its_second() {
     let (network, stores) = create_servers(1, Tuning::default());
+    measure_p99(&stores[0], "a/b", Urgent).await;
     stores[0].yield_background();
     let count_prompt_reads = async || {
         let before = network.lock().request_count;
