@@ -7,10 +7,7 @@ import sys
 
 from harness import BugFound, Case, Cluster, run_case
 
-CASES = [
-    Case(flags="Down", expected_failure=r"expected the row in one table, got \[\(0,\)\]"),
-    Case(flags="!Downs", expected_failure=r"expected the row in one table, got \[\(0,\)\]"),
-]
+CASES = [Case(flags="Down"), Case(flags="!Downs")]
 
 
 def check_migration(cluster: Cluster, is_control: bool) -> str:

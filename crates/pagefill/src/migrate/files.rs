@@ -5,9 +5,6 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
 
-/// Other tools keep the statements that undo a migration in its file, after one of these lines.
-const UNDO_MARKERS: [&str; 4] = ["migrate:down", "+goose down", "+migrate down", "//@undo"];
-
 pub struct Migration {
     pub version: i64,
     pub file_name: String,
@@ -62,12 +59,8 @@ fn parse_migration(file_name: String, contents: Vec<u8>) -> Result<Migration> {
         .context("the file is not UTF-8 text")?;
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
     for (line_number, line) in (1..).zip(text.lines()) {
-        let comment = line.trim().strip_prefix("--").unwrap_or_default();
-        let comment = comment.trim().to_ascii_lowercase();
         ensure!(
-            !UNDO_MARKERS
-                .iter()
-                .any(|marker| comment.starts_with(marker)),
+            !starts_undo_section(line),
             "line {line_number} starts a section that undoes the migration, which would run too; remove it"
         );
     }
@@ -96,6 +89,20 @@ fn parse_migration(file_name: String, contents: Vec<u8>) -> Result<Migration> {
         leading_statements: copy_statements(leading_statements),
         statements: copy_statements(statements),
     })
+}
+
+/// Other tools keep the statements that undo a migration in its file, after such a comment.
+fn starts_undo_section(line: &str) -> bool {
+    let line = line.trim().to_ascii_lowercase();
+    let words = line.split(|character: char| !character.is_ascii_alphabetic());
+    line.starts_with(['-', '/'])
+        && matches!(
+            Vec::from_iter(words.filter(|word| !word.is_empty()))[..],
+            ["down" | "downs" | "undo" | "rollback" | "revert"]
+                | ["down", "migration"]
+                | ["migrate" | "migration" | "goose", "down", ..]
+                | ["create", "above", "drop", "below"]
+        )
 }
 
 /// A statement and its line number.
@@ -178,6 +185,8 @@ mod tests {
             ("SELECT 1; PRAGMA foreign_keys = 0; SELECT 2", "no effect"),
             ("SELECT 1; VACUUM", "file of its own"),
             ("SELECT 1;\n-- migrate:down\nDROP TABLE t", "line 2 starts"),
+            ("-- download\n--- !Downs\nDROP TABLE t", "line 2 starts"),
+            ("---- create above / drop below ----", "line 1 starts"),
             ("S\0E\0", "not UTF-8"),
         ] {
             let message = parse_text(text).err().unwrap().to_string();
