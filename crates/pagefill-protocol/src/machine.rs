@@ -91,12 +91,16 @@ impl Role {
         )
     }
 
-    fn get_seal_nonce(&self) -> Option<u64> {
+    fn get_sealing(&self) -> Option<&Sealing> {
         match self {
             Self::Follower => None,
-            Self::Candidate(candidate) => Some(candidate.sealing.nonce),
-            Self::Owner(owner) => owner.sealing.as_ref().map(|sealing| sealing.nonce),
+            Self::Candidate(candidate) => Some(&candidate.sealing),
+            Self::Owner(owner) => owner.sealing.as_ref(),
         }
+    }
+
+    fn get_seal_nonce(&self) -> Option<u64> {
+        self.get_sealing().map(|sealing| sealing.nonce)
     }
 }
 
@@ -335,13 +339,16 @@ impl<P: Clone> Machine<P> {
             .filter(|group| nonce.is_some() && group.owner == self.id && !head.is_deleted);
         let was_active = self.role.is_active();
         if let Some(group) = own_group {
+            // Entries that the seal left out were never durable, and open the new epoch. Txids do
+            // not identify them, as an entry without pages has the txid of the one before it.
+            let sealing = self.role.get_sealing().expect("the role has a nonce");
+            let (entry_count, own_entry_count) = sealing.sealed_counts;
+            self.pending_entries.drain(..own_entry_count);
             if let Role::Owner(_) = self.role {
-                // Entries that the seal left out were never durable, and open the new epoch.
-                let mut entries = self.member.take_entries_after(head.txid);
+                let mut entries = self.member.take_entries_from(entry_count);
                 entries.append(&mut self.pending_entries);
                 self.pending_entries = entries;
             }
-            self.pending_entries.retain(|entry| entry.txid > head.txid);
             self.role = Role::Owner(Owner::new(group, head.txid));
         } else if nonce.is_some() && !was_active {
             (self.role, self.fence) = (Role::Follower, Fence::default());

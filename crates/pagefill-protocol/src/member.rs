@@ -141,10 +141,10 @@ impl<P: Clone> Member<P> {
         self.entry_count += 1;
     }
 
-    /// Takes the entries of the epoch that end after `txid`.
-    pub fn take_entries_after(&mut self, txid: Txid) -> VecDeque<Entry<P>> {
-        let count = self.entries.partition_point(|entry| entry.txid <= txid);
-        self.entries.split_off(count)
+    /// Takes the entries of the epoch from `first_index` on.
+    pub fn take_entries_from(&mut self, first_index: u64) -> VecDeque<Entry<P>> {
+        let count = (first_index.min(self.entry_count)).saturating_sub(self.get_first_index());
+        self.entries.split_off(count as usize)
     }
 
     /// Records that `stored_count` entries are in the bucket, and that `durable_txid` is durable.

@@ -50,6 +50,9 @@ pub(crate) struct Sealing {
     /// The log holds at least this many entries of the epoch once the seal has won.
     pub entry_count: Option<u64>,
     attempt: Attempt,
+    /// The log holds this many of the epoch's entries, and of a candidate's own, if the last attempt
+    /// wins. No earlier one can.
+    pub sealed_counts: (u64, usize),
 }
 
 impl Sealing {
@@ -58,6 +61,7 @@ impl Sealing {
             nonce,
             entry_count,
             attempt: Attempt::None,
+            sealed_counts: (0, 0),
         }
     }
 
@@ -80,12 +84,13 @@ impl Sealing {
         member: &Member<P>,
         step: &mut Step<P>,
     ) {
-        let indexes = first_index..self.entry_count.unwrap_or(0);
+        let end_index = first_index.max(self.entry_count.unwrap_or(0));
         if self.is_due(head)
-            && let Some(mut entries) = member.copy_entries(indexes)
+            && let Some(mut entries) = member.copy_entries(first_index..end_index)
         {
             entries.extend(own_entries.iter().cloned());
             self.attempt = Attempt::At(slot);
+            self.sealed_counts = (end_index, own_entries.len());
             step.emit(Action::PutSeal {
                 position: Position {
                     slot,

@@ -11,7 +11,7 @@ use pagefill_cluster::{
 use pagefill_format::{ArchivedKey, Durability, KeyArchive, envelope::Envelope};
 use pagefill_storage::RestoreTarget;
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
     crashes::{Cluster, SETTLING_TIME},
@@ -140,13 +140,15 @@ enum Discontinuity {
     Purge,
     Undeletion,
     Restore,
+    /// The new servers know the keys only from the manifest and the archives.
+    RestoreAndRestart,
 }
 
 #[tokio::test(start_paused = true)]
 async fn key_from_before_a_deletion_or_restore_has_an_unknown_outcome_and_never_runs() {
     use Discontinuity::*;
-    for discontinuity in [Recreation, Purge, Undeletion, Restore] {
-        let cluster = Cluster::start(3, Durability::Bucket).await;
+    for discontinuity in [Recreation, Purge, Undeletion, Restore, RestoreAndRestart] {
+        let mut cluster = Cluster::start(3, Durability::Bucket).await;
         let (tenants, tenant) = (&cluster.get_node(0).tenants, &cluster.tenant);
         let empty_txid = cluster.get_status(0).await.txid;
         sleep(SETTLING_TIME).await;
@@ -165,7 +167,7 @@ async fn key_from_before_a_deletion_or_restore_has_an_unknown_outcome_and_never_
         let mut unpositioned = KeyedRequest::new_timed(&cluster, 0, "DELETE FROM item WHERE 0");
         unpositioned.origin.as_mut().unwrap().position = None;
         unpositioned.send(&cluster, 0, Repeat).await.unwrap();
-        if discontinuity == Restore {
+        if matches!(discontinuity, Restore | RestoreAndRestart) {
             let target = RestoreTarget::Txid(empty_txid);
             tenants.restore_tenant(tenant, target).await.unwrap();
         } else {
@@ -178,6 +180,10 @@ async fn key_from_before_a_deletion_or_restore_has_an_unknown_outcome_and_never_
             Recreation | Purge => cluster.create_tenant(Durability::Bucket).await,
             Undeletion => _ = tenants.undelete_tenant(tenant, None).await.unwrap(),
             Restore => {}
+            RestoreAndRestart => {
+                run_operation(&cluster, 0, Operation::Compact).await;
+                replace_servers(&mut cluster).await;
+            }
         }
         for (index, request) in [archived, opaque, timed, unpositioned].iter().enumerate() {
             let result = request.send(&cluster, 1, Repeat).await;
@@ -394,4 +400,44 @@ async fn timed_write_does_not_commit_after_its_deadline() {
     let result = late_request.send(&cluster, standby, First).await;
     assert_eq!(result, Err(ErrorKind::KeyRefused));
     assert_eq!(cluster.count_rows(standby).await.unwrap(), 0);
+}
+
+/// Loses the member at `role_index`, and returns another one while the resulting seal is on its way.
+async fn begin_slow_seal(cluster: &Cluster, role_index: usize) -> usize {
+    let group = cluster.get_group(0).await;
+    let survivor = group[usize::from(role_index == 0)];
+    cluster.set_put_delay(survivor, Duration::from_secs(3));
+    cluster.crash_servers(&[group[role_index]]);
+    // It makes a successor run writes before its seal has won, and adds no entry to that seal.
+    let request = KeyedRequest::new_timed(cluster, survivor, "DELETE FROM item WHERE 0");
+    let end = Instant::now() + Duration::from_secs(2);
+    _ = timeout_at(end, request.send(cluster, survivor, First)).await;
+    sleep_until(end).await;
+    survivor
+}
+
+async fn check_settlement_during_seal(role_index: usize) {
+    for durability in LEVELS {
+        for row_count in [1, 0] {
+            let case = format!("{durability:?}, {row_count} rows");
+            let cluster = Cluster::start(4, durability).await;
+            let index = begin_slow_seal(&cluster, role_index).await;
+            let request = KeyedRequest::new_timed(&cluster, index, INSERT);
+            // A later commit would make a dropped record seem durable.
+            let insert_rows = async {
+                sleep(Duration::from_millis(100)).await;
+                cluster.insert_rows(index, row_count).await;
+            };
+            let (result, ()) = tokio::join!(request.send(&cluster, index, Settle), insert_rows);
+            assert_eq!(result, Err(ErrorKind::NotApplied), "{case}");
+            let late_result = request.send(&cluster, index, First).await;
+            assert_eq!(late_result, Err(ErrorKind::NotApplied), "{case}");
+            assert_eq!(cluster.count_rows(index).await.unwrap(), row_count as u64);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn settlement_during_a_takeover_is_stored_in_the_next_epoch() {
+    check_settlement_during_seal(0).await;
 }
