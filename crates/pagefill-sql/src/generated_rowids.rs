@@ -17,9 +17,14 @@ fn find_list(tokens: &[Token<'_>], start: usize) -> Option<Range<usize>> {
     Some(start..start + 1 + length)
 }
 
-/// Returns `sql` with [`ROWID_FUNCTION`] as each row's rowid, if it inserts `row_count` listed rows into
-/// named columns. `has_new_rowid` says that it has changed `last_insert_rowid()`, which an upsert may not.
-pub(crate) fn add_rowid_column(sql: &str, row_count: u64, has_new_rowid: bool) -> Option<String> {
+/// Returns the table of `sql`, and `sql` with [`ROWID_FUNCTION`] as each row's rowid, if it inserts
+/// `row_count` listed rows into named columns. `has_new_rowid` says that it has changed
+/// `last_insert_rowid()`, which an upsert may not.
+pub(crate) fn add_rowid_column(
+    sql: &str,
+    row_count: u64,
+    has_new_rowid: bool,
+) -> Option<(&str, String)> {
     let tokens = list_tokens(sql);
     let find_keyword = |keyword| {
         (tokens.iter()).position(|token| token.depth == 0 && is_any_keyword(token.text, &[keyword]))
@@ -28,12 +33,12 @@ pub(crate) fn add_rowid_column(sql: &str, row_count: u64, has_new_rowid: bool) -
     if values < into || (find_keyword("UPDATE").is_some() && !has_new_rowid) {
         return None;
     }
+    let get_table = |end: usize| &sql[tokens[into].range.end..tokens[end].range.start];
     if is_any_keyword(tokens[values - 1].text, &["DEFAULT"]) {
         let (start, end) = (tokens[values - 1].range.start, tokens[values].range.end);
         let (prefix, suffix) = (&sql[..start], &sql[end..]);
-        return Some(format!(
-            "{prefix} (_rowid_) VALUES ({ROWID_FUNCTION}(0)){suffix}"
-        ));
+        let result = format!("{prefix} (_rowid_) VALUES ({ROWID_FUNCTION}(0)){suffix}");
+        return Some((get_table(values - 1), result));
     }
     let column_start = into + tokens[into..].iter().position(|token| token.text == "(")?;
     let columns = find_list(&tokens, column_start).filter(|list| list.end + 1 == values)?;
@@ -65,5 +70,5 @@ pub(crate) fn add_rowid_column(sql: &str, row_count: u64, has_new_rowid: bool) -
         result.extend(parts);
         copied_length = offset;
     }
-    Some(result + &sql[copied_length..])
+    Some((get_table(column_start), result + &sql[copied_length..]))
 }

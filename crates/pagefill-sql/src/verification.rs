@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use pagefill_hrana::StreamRequest;
+use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::functions::FunctionFlags;
 
@@ -30,6 +31,19 @@ impl Pacer for StepLimit {
     fn begin_commit(&self) -> bool {
         false
     }
+}
+
+/// Returns whether `table` has rowids, and all are less than the `row_count` that end at `last_rowid`.
+///
+/// SQLite reuses the rowids of the last rows once a commit has deleted them. A REPLACE with such a
+/// rowid would delete its row here too, and so reveal that commit.
+fn are_rowids_unused(executor: &Executor, table: &str, last_rowid: i64, row_count: u64) -> bool {
+    let sql = format!("SELECT ifnull(max(_rowid_), 0) + ?1 <= ?2 FROM {table}");
+    let run_query = |connection: &Connection| {
+        (connection.prepare_cached(&sql)?)
+            .query_row((row_count as i64, last_rowid), |row| row.get(0))
+    };
+    executor.run_queries(|connection| Ok(run_query(connection) == Ok(true))) == Ok(true)
 }
 
 /// The state of a session that serves no client, and only repeats the transactions of others.
@@ -92,9 +106,9 @@ impl Verifier {
             && changes.affected_row_count > 0
             && let Some(Ok(rowid)) = changes.last_insert_rowid.as_deref().map(str::parse)
             && let has_new_rowid = rowid != executor.connection.last_insert_rowid()
-            && let Some(sql) = add_rowid_column(&logged.sql, changes.affected_row_count, has_new_rowid)
-            // A table WITHOUT ROWID has no such column.
-            && executor.run_queries(|connection| Ok(connection.prepare_cached(&sql).is_ok())) == Ok(true)
+            && let Some((table, sql)) =
+                add_rowid_column(&logged.sql, changes.affected_row_count, has_new_rowid)
+            && are_rowids_unused(executor, table, rowid, changes.affected_row_count)
         {
             self.last_rowid.store(rowid, Relaxed);
             return executor.repeat_statement(&sql, logged).is_ok();

@@ -186,6 +186,36 @@ async fn result_that_shows_the_predecessor_depends_on_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn replace_with_a_reused_rowid_does_not_reveal_a_deletion() {
+    for (conflict_clause, insert) in [
+        ("", "INSERT OR REPLACE INTO job (name) VALUES ('new')"),
+        ("", "REPLACE INTO main.job (name) VALUES ('new'), ('newer')"),
+        ("", r#"REPLACE INTO "job" AS alias DEFAULT VALUES"#),
+        (
+            "ON CONFLICT REPLACE",
+            "INSERT INTO job (name) VALUES ('new')",
+        ),
+    ] {
+        run_on_tenant(move |mut tenant| {
+            let connection = &mut tenant.connect();
+            let schema = format!(
+                "CREATE TABLE job (id INTEGER PRIMARY KEY {conflict_clause}, name);
+                INSERT INTO job (name) VALUES ('old')"
+            );
+            assert_eq!(tenant.execute(connection, &schema).get_code(), "OK");
+            tenant.mark_durable();
+            let deletion = tenant.execute(connection, "DELETE FROM job").dependency;
+            let script = format!("BEGIN; {insert}; SELECT name FROM job");
+            tenant.expect(connection, &script, ("OK", deletion));
+            // Rowids after those of the durable rows replace nothing.
+            tenant.execute(connection, "ROLLBACK; INSERT INTO job VALUES (5, 'later')");
+            tenant.expect(connection, &format!("BEGIN; {insert}"), ("OK", 0));
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn transaction_is_verified_under_its_own_settings() {
     run_on_tenant(|mut tenant| {
         let predecessor = tenant.commit_predecessor(None);
