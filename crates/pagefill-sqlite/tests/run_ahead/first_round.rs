@@ -1,13 +1,24 @@
 //! Which reads the first round of a prefetch has, through sketches and placeholders.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 
 use crate::*;
 
+/// Returns once no task can run and no blocking work is left. It needs a single-threaded runtime.
+async fn wait_until_idle() {
+    // A paused clock advances only then.
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    tokio::time::resume();
+}
+
 impl Fixture {
-    /// Prefetches `sql` on a new standby while the store answers none of the first `stalled_count`
-    /// reads until all of them are sent. Returns the number of reads in all.
-    async fn count_prefetch_reads(&self, stmt: Stmt, stalled_count: usize) -> usize {
+    /// Returns the number of reads of `stmt` on a new standby, and fails unless its prefetch sends
+    /// them all before any is answered.
+    pub async fn count_single_round_reads(&self, stmt: Stmt) -> usize {
+        let description = format!("{stmt:?}");
         let requests = vec![StreamRequest::Execute { stmt }];
         let workload = Arc::new(Workload::new(
             requests,
@@ -15,15 +26,19 @@ impl Fixture {
             Default::default(),
         ));
         let database = self.open_standby(false).await;
-        self.backend.stall_next_ranges(stalled_count);
+        wait_until_idle().await;
+        self.backend.stall_next_ranges(usize::MAX);
         // A later pass of run-ahead would see some pages arrived and others not, and guess more.
         tokio::select! {
             _ = database.prefetch(&workload) => panic!("the prefetch ended while its reads were stalled"),
-            () = self.backend.wait_for_ranges(stalled_count) => self.backend.release_ranges(),
+            () = wait_until_idle() => {}
         }
+        let read_count = self.backend.count_ranges();
+        self.backend.release_ranges();
+        wait_until_idle().await;
         let volume = database.volume.clone();
         let database = create_database(volume.clone(), true);
-        run_blocking(move || {
+        let execution = run_blocking(move || {
             let (mut connection, access) = (
                 database.acquire_connection().unwrap(),
                 WriteAccess::new(&database.volume),
@@ -34,31 +49,17 @@ impl Fixture {
                 Access::ReadWrite,
                 Some(access),
                 None,
-            );
+            )
         })
         .await;
         volume.close(false).await;
-        self.backend.count_ranges()
-    }
-
-    /// Returns the number of reads of `stmt`, and fails unless they are all sent before any is answered.
-    pub async fn count_single_round_reads(&self, stmt: Stmt) -> usize {
-        // A pass that races the end of a read can add a range, so the least count is the necessary one.
-        let count_least_reads = async |stalled_count| {
-            let mut least_count = usize::MAX;
-            for _ in 0..3 {
-                let count = self.count_prefetch_reads(stmt.clone(), stalled_count).await;
-                least_count = least_count.min(count);
-            }
-            least_count
-        };
-        let read_count = count_least_reads(1).await;
-        assert_eq!(count_least_reads(read_count).await, read_count);
+        assert_eq!(self.backend.count_ranges(), read_count, "{description}");
+        assert_eq!(execution.misses.wait_count, 0, "{description}");
         read_count
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn sketches_fetch_rows_together_with_their_index_leaf() {
     for (encoding, id, options) in [
         (
@@ -115,7 +116,7 @@ async fn sketches_fetch_rows_together_with_their_index_leaf() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn sketches_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
     // The row, its two index leaves, and with a text key the leaf of that key's index.
     for (key_type, read_count) in [("INTEGER", 3), ("TEXT", 4)] {
@@ -129,14 +130,14 @@ async fn sketches_fetch_the_index_leaves_of_an_updated_row_together_with_it() {
         let fixture = Fixture::new(&schema).await;
         let stmt = Stmt::new("DELETE FROM tasks WHERE id = '13457'", Vec::new());
         assert_eq!(
-            fixture.count_prefetch_reads(stmt, read_count).await,
+            fixture.count_single_round_reads(stmt).await,
             read_count,
             "{key_type}"
         );
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_conditional_update_fetches_the_pages_of_its_trigger_with_its_row() {
     let schema = "CREATE TABLE notes (id INTEGER PRIMARY KEY, version INTEGER, body BLOB);
         CREATE TABLE sizes (id INTEGER PRIMARY KEY, size INTEGER, padding BLOB);
@@ -151,7 +152,7 @@ async fn a_conditional_update_fetches_the_pages_of_its_trigger_with_its_row() {
         "UPDATE notes SET version = 2 WHERE id = 2500 AND version < 2",
         Vec::new(),
     );
-    assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
+    assert_eq!(fixture.count_single_round_reads(stmt).await, 2);
 }
 
 const WORKSPACE_SCHEMA: &str = "PRAGMA page_size = 1024;
@@ -163,12 +164,12 @@ const WORKSPACE_SCHEMA: &str = "PRAGMA page_size = 1024;
     WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
     INSERT INTO tasks SELECT n, printf('code-%d', n * 7919 % 20011), n * 7919 % 20011, randomblob(400) FROM series;";
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_constant_first_column_of_an_index_selects_no_other_rows() {
     let fixture = Fixture::new(WORKSPACE_SCHEMA).await;
     let sql = "SELECT body FROM tasks WHERE workspace = 'production' AND code = 'code-4321'";
     let stmt = Stmt::new(sql, Vec::new());
-    assert_eq!(fixture.count_prefetch_reads(stmt, 2).await, 2);
+    assert_eq!(fixture.count_single_round_reads(stmt).await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

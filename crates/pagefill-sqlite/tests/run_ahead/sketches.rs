@@ -81,17 +81,17 @@ async fn check_single_rounds(pragmas: &str, key_type: &str, options: &str) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn text_keys_take_one_round() {
     check_single_rounds("PRAGMA page_size = 2048", "TEXT", "").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn blob_keys_without_rowids_take_one_round() {
     check_single_rounds("PRAGMA page_size = 16384", "BLOB", "WITHOUT ROWID").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn utf16_keys_take_one_round() {
     check_single_rounds(
         "PRAGMA encoding = 'UTF-16be'; PRAGMA page_size = 4096",
@@ -101,7 +101,7 @@ async fn utf16_keys_take_one_round() {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn missing_interior_pages_of_wide_rows_take_no_further_round() {
     // The lowest interior pages are over 10 MB, and a standby has 8 MiB.
     let schema = "PRAGMA page_size = 4096;
