@@ -290,6 +290,19 @@ mod tests {
     }
 
     #[test]
+    fn golden_key_with_a_cluster_name_and_a_client_url_is_parsed_and_written() {
+        let key = "nodes/0000000000000001/a,2,AWEBAXIDaDoxAwRcCFcOAWMzj1WQCmh0dHA6Ly9oOjIPpmI0";
+        let record = MemberRecord {
+            identity: create_identity("a", 1),
+            versions: VersionRange { min: 3, max: 4 },
+            cluster_name: Some("c".to_owned()),
+            client_url: Some("http://h:2".to_owned()),
+        };
+        assert_eq!(record.format_key(), key);
+        assert_eq!(MemberRecord::parse_key(key), Some(record));
+    }
+
+    #[test]
     fn listed_server_of_another_cluster_is_neither_a_member_nor_verified() {
         let (own, peer) = (create_identity("a", 1), create_identity("b", 2));
         let (mut membership, now) = (
