@@ -480,3 +480,62 @@ So the growth is not new, and about half of a busy server's memory is freed memo
 - By reading: a server outside the group that misses a revocation's message can answer a read for the revoked token for up to 2.5 s, until it reads the manifest again.
 - A running server that misses both reloads of a rotation keeps the old key. `key reload` names it and exits with status 1.
 - Not checked: the 10 s by which the bucket may be behind while it is reachable, a suspended host outside the simulation, rolling upgrades on real processes, and any S3 server but the stand-in.
+
+## After the majority lease, the keys' deadlines and early answers
+
+An independent reader checked e4f45971 to c96a4676 against `docs/guarantees.md` and `docs/failover.md`.
+
+### Promises that these changes add
+
+| # | Promise | Check |
+|---|---|---|
+| P52 | Two members that are lost, paused or cut off confirm no read after their successor's first commit, also beside `0fdca77` | Harness, with faults of two members; `partitioned_pair_reads_stale_rows.py`; simulation: `suspends` |
+| P53 | Any client's read settles a driver's `OUTCOME_UNKNOWN` | Request model; simulation: `keys`; harness with `--failover-clients` |
+| P54 | After `NOT_APPLIED`, no copy of the key is applied | **Had none during a seal**; now `keys::settlement_during_…` |
+| P55 | No key runs again, and no transaction is replayed, after a deletion or a restore in place | `keys::key_from_before_…`; simulation: `undo`, `recreation` |
+| P56 | An early answer shows nothing of a commit that can be lost, except through its generated rowids | Simulation: `transactions`. **Had none for REPLACE**; now `verification::replace_with_…` |
+| P57 | A rolling upgrade and its rollback keep every promise | `pagefill-faults record` and `run` on mixed clusters; `tests/cases/upgrade` |
+
+### What it found
+
+| # | Finding | Why our checks missed it | Fix |
+|---|---|---|---|
+| 1 | **A wrong answer.** When a seal won, the machine carried over only entries with a later txid. An entry without pages has the txid of the one before it, so a settlement that was submitted during a takeover or a change of group was dropped. On an idle tenant its key then got no answer, as the large run saw. After the next commit the owner took the record for durable and answered `NOT_APPLIED`, and a late copy then ran | The model's entries all have pages, and its request models have no seals. In the simulation it needs a late copy within the deadline, after a settlement within one seal | A seal counts the entries that it holds, and all others are carried over |
+| 2 | **A dirty read.** A pending commit deletes a table's last row. SQLite gives its rowid to the `INSERT OR REPLACE` of an open transaction. The verifier forced that rowid, which deleted the row from the durable state too, so a `SELECT` showed the deletion at once. After a kill the row was back. Found by reading, and reproduced on real processes | No test's predecessor deleted the last row before a REPLACE | Rowids are forced only above the table's largest |
+| 3 | Seed 9150040 of `recreation` reported `UnsentWriteApplied`. The test was wrong: a copy with an opaque key waited in a paused server until after its client's unknown outcome, and ran once in the name's next tenant. It had not run in the deleted one, so the manual allows that | The next tenant's history got only the writes whose clients still waited | It gets every write that no read can settle yet. One that has run in the deleted tenant is still a violation |
+
+For finding 1, keeping every entry with the head's txid would also keep the seal's last entry with pages. A flag in each entry would change the peer messages. The model check still has no entry without pages.
+
+### Runs
+
+Development builds of c96a4676, before those fixes, on tmpfs at a load average of 100 to 420. No history had a violation. Each `run` had `--busy-machine --row-count 5000 --first-byte-ms 30-80`, so the limits on recovery times were not checked. `PAIRS` is `--faults` with 14 kinds: freezes, partitions and kills of members, and held, late and slow store requests.
+
+| Run | Faults | Acknowledged writes | Acknowledged reads | Indeterminate writes | Longest recovery |
+|---|---|---|---|---|---|
+| `--seed 9100 --durability bucket,replicated PAIRS --failover-clients`, 2 clusters | 140, and 447 of clients' links | 12,295 | 39,973 | 101 | 2.5 s |
+| `--seed 9200 --durability bucket,replicated PAIRS`, 2 clusters | 140 | 8,725 | 37,073 | 117 | 4.7 s |
+| `--seed 9300`, the same and `kill`. All servers start as `0fdca77`, one stays so, and each other restart takes the new release with a probability of 3/4 | 182 | 10,024 | 39,751 | 140 | 8.8 s |
+| `--seed 9400 --durability bucket,replicated,switched --failover-clients UNDO`, 3 clusters, all kinds | 271, and 1,133 of clients' links | 31,719 | 107,824 | 305 | 3.1 s |
+| `record` with three tenants at both levels. Three of five servers are upgraded and rolled back, and then all are upgraded. Between the steps, two members of a group are killed, frozen or cut off: 11 old pairs, 9 mixed and 10 new | 30 | 19,286 | 59,071 | 52 | |
+
+All 17 cases of `tests/cases/upgrade` passed. The simulation ran 2,500 schedules with about 84,000 acknowledged writes and 87,000 reads, and only the seed of finding 3 failed. From seed 9100000, in steps of 10,000, they were 300 of `transactions`, 300 of `keys`, 100 of `server-loss`, 200 of `suspends`, 200 of `undo`, 100 of `recreation`, 100 of `lost-routers`, 200 of `power-failures`, and 1,000 of drawn profiles.
+
+### Do the tests of 2bb38598 fail without its checks?
+
+One build had 22 checks that an environment variable disabled one at a time. Each ran against the cluster's `keys` tests and the CLI's `driver::replay` tests, and the notices' checks against the request model. The simulation was not run on them.
+
+| Disabled check | Fails |
+|---|---|
+| A position before the tenant's first epoch; a found key from before a discontinuity; a key without a position; an undeleted tenant's timestamp; the archive at a deletion; an earlier tenant's archives | `key_from_before_a_deletion_or_restore_…` |
+| The deadline at the start of a copy, or at its commit | `timed_write_does_not_commit_after_its_deadline` |
+| The erasure of responses; the later sweep | `purge_erases_…` |
+| The replayed baton, in the client or the server | `transaction_is_not_replayed_…` |
+| A notice's renewal | `peers_confirm_reads_long_after_…` |
+| A notice's expiry; a timed writer's wait for it; its bound by running writers | The request model only |
+| A key from before a restore that only the manifest has | **None** at first; now `key_from_before_…` also replaces the servers |
+| The client's wait until 2 s after the deadline | **None.** `read_of_another_client_…` shares one clock with its server, so the deadline alone refuses the late copy |
+| A router's retry without a key across a restore; the empty pipeline that replays a transaction of cursors; `may_have_run` for an application's refused key; the responses in a deleted tenant's last archive | **None** |
+
+### The count of a first round's reads
+
+e4f45971 took the least of three counts, so a second round in two of three runs passed. The test now stalls every read, and waits until a runtime with a paused clock is idle, which it is once the first round is sent. After the release, the statement must run without run-ahead, with no further read and no wait. No bound changed. With one page left out of each round, all 8 tests that use it fail. They passed 10 of 10 runs on the busy machine.
