@@ -5,11 +5,13 @@
 //! [`VerifiedFile`], unless its format has checksums of its own.
 
 mod call_monitor;
+mod probe;
 mod spooled_file;
 mod temporary_space;
 mod verified_file;
 
 pub use call_monitor::{FileCall, FileCallMonitor};
+pub use probe::is_directory_writable;
 pub use spooled_file::SpooledFile;
 pub use temporary_space::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
 pub use verified_file::{FileReader, VerifiedFile};

@@ -2,17 +2,23 @@
 
 use std::ffi::c_int;
 
+use pagefill_runtime::inline;
 use rusqlite::ffi;
 
 use crate::{
-    temporary_file::create_temporary_file,
+    temporary_file::{can_create_temporary_file, create_temporary_file},
     vfs::{DatabaseFile, FileError, SharedFile},
 };
+
+/// What a journal of the main database keeps in memory while its disk has failed or stalled.
+const MAX_BYTES_WITHOUT_DISK: usize = 256 << 20;
 
 /// Holds the start of a journal in memory, so that an ordinary transaction needs no disk.
 pub(crate) struct Journal {
     start: Vec<u8>,
     max_start_bytes: usize,
+    /// Whether `max_start_bytes` is still to be raised if the disk is unusable.
+    may_grow: bool,
     remainder: Option<SharedFile>,
 }
 
@@ -29,6 +35,7 @@ impl Journal {
         Some(Self {
             start: Vec::with_capacity(16 << 10),
             max_start_bytes,
+            may_grow: flags & ffi::SQLITE_OPEN_TEMP_JOURNAL == 0,
             remainder: None,
         })
     }
@@ -57,6 +64,15 @@ impl DatabaseFile for Journal {
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+        if self.may_grow && offset + data.len() as u64 > self.max_start_bytes as u64 {
+            if inline::deny_blocking() {
+                return Err(FileError::Aborted);
+            }
+            self.may_grow = false;
+            if !can_create_temporary_file() {
+                self.max_start_bytes = MAX_BYTES_WITHOUT_DISK;
+            }
+        }
         let (range, remainder_offset) = self.split_range(offset, data.len());
         let (start, rest) = data.split_at(range.len());
         self.start.resize(self.start.len().max(range.end), 0);

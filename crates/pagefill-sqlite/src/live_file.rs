@@ -513,8 +513,10 @@ impl DatabaseFile for LiveFile {
             if inline::deny_blocking() {
                 return Err(FileError::Aborted);
             }
-            pages.spill_pages(&self.volume)?;
-            self.update_temporary_space();
+            if pages.has_spilled() || !self.memory.postpone_spill() {
+                pages.spill_pages(&self.volume)?;
+                self.update_temporary_space();
+            }
         }
         let max_bytes = self.max_transaction_bytes.saturating_sub(self.change_bytes);
         let result = require_transaction(&mut self.transaction)?.write(offset, data, max_bytes);

@@ -45,6 +45,14 @@ pub(crate) fn forbid_large_files() {
     LARGE_FILE_SPACE.set(None);
 }
 
+/// Returns whether the disk of [`create_temporary_file`] takes writes. It can block.
+pub(crate) fn can_create_temporary_file() -> bool {
+    let space = LARGE_FILE_SPACE.with_borrow(Clone::clone);
+    pagefill_scratch::is_directory_writable(
+        &space.map_or_else(std::env::temp_dir, |space| space.directory),
+    )
+}
+
 pub(crate) fn create_temporary_file() -> SharedFile {
     match LARGE_FILE_SPACE.with_borrow(Clone::clone) {
         Some(space) => Arc::new(Mutex::new(LargeFile { space, file: None })),

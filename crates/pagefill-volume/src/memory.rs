@@ -9,7 +9,7 @@
 //! | Log tails | 1/4 | Writes wait for a compaction |
 //! | Log tails | 1/2 | Writes are refused |
 //! | Uncommitted pages and changes | 1/2 | Large transactions spill to the disk |
-//! | One transaction | 1/8 | It spills |
+//! | One transaction | 1/8 | It spills. If the disk has failed or stalled, it waits with that until all uncommitted pages take 1/2 |
 //!
 //! A limit on changes or tails applies only to volumes that hold at least the mean. A commit's layer
 //! counts toward the tails until it is compacted, and then toward the changes until its checkpoint.
@@ -18,6 +18,8 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
+
+use pagefill_scratch::is_directory_writable;
 
 use crate::{BackgroundLimits, Change, Volume, WrittenPages};
 
@@ -106,6 +108,8 @@ pub struct TransactionMemory {
     charge: Charge,
     /// For the request's commits, which stay in memory until it ends.
     committed_bytes: u64,
+    /// Whether the disk took a write when the transaction first had to spill.
+    is_disk_writable: Option<bool>,
 }
 
 impl TransactionMemory {
@@ -114,6 +118,7 @@ impl TransactionMemory {
             charge: Charge::new(&volume.limits.memory.uncommitted),
             volume,
             committed_bytes: 0,
+            is_disk_writable: None,
         }
     }
 
@@ -131,8 +136,17 @@ impl TransactionMemory {
                 && count_shared_bytes() <= memory.budget_bytes / 2)
     }
 
+    /// Returns whether a transaction that must spill goes on in memory, because of its disk. It can block.
+    pub fn postpone_spill(&mut self) -> bool {
+        let probe_disk = || is_directory_writable(self.volume.get_scratch_directory());
+        let memory = &self.volume.limits.memory;
+        !*self.is_disk_writable.get_or_insert_with(probe_disk)
+            && memory.uncommitted.byte_count.load(Relaxed) <= memory.budget_bytes / 2
+    }
+
     /// Ends the transaction.
     pub fn release(&mut self) {
+        self.is_disk_writable = None;
         self.charge.set_bytes(0);
     }
 
