@@ -520,6 +520,8 @@ Development builds of c96a4676, before those fixes, on tmpfs at a load average o
 
 All 17 cases of `tests/cases/upgrade` passed. The simulation ran 2,500 schedules with about 84,000 acknowledged writes and 87,000 reads, and only the seed of finding 3 failed. From seed 9100000, in steps of 10,000, they were 300 of `transactions`, 300 of `keys`, 100 of `server-loss`, 200 of `suspends`, 200 of `undo`, 100 of `recreation`, 100 of `lost-routers`, 200 of `power-failures`, and 1,000 of drawn profiles.
 
+With the fixes (0154cca7, d7bb7e61), 800 further schedules passed: 200 of `keys` from seed 9200000, 100 of `power-failures` from 9210000, and 500 of drawn profiles from 9220000. Each fix's tests fail without it.
+
 ### Do the tests of 2bb38598 fail without its checks?
 
 One build had 22 checks that an environment variable disabled one at a time. Each ran against the cluster's `keys` tests and the CLI's `driver::replay` tests, and the notices' checks against the request model. The simulation was not run on them.

@@ -11,7 +11,7 @@ use pagefill_cluster::{
 use pagefill_format::{ArchivedKey, Durability, KeyArchive, envelope::Envelope};
 use pagefill_storage::RestoreTarget;
 use serde_json::Value;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     crashes::{Cluster, SETTLING_TIME},
@@ -402,42 +402,53 @@ async fn timed_write_does_not_commit_after_its_deadline() {
     assert_eq!(cluster.count_rows(standby).await.unwrap(), 0);
 }
 
-/// Loses the member at `role_index`, and returns another one while the resulting seal is on its way.
-async fn begin_slow_seal(cluster: &Cluster, role_index: usize) -> usize {
-    let group = cluster.get_group(0).await;
-    let survivor = group[usize::from(role_index == 0)];
-    cluster.set_put_delay(survivor, Duration::from_secs(3));
-    cluster.crash_servers(&[group[role_index]]);
-    // It makes a successor run writes before its seal has won, and adds no entry to that seal.
-    let request = KeyedRequest::new_timed(cluster, survivor, "DELETE FROM item WHERE 0");
-    let end = Instant::now() + Duration::from_secs(2);
-    _ = timeout_at(end, request.send(cluster, survivor, First)).await;
-    sleep_until(end).await;
-    survivor
-}
-
-async fn check_settlement_during_seal(role_index: usize) {
-    for durability in LEVELS {
-        for row_count in [1, 0] {
-            let case = format!("{durability:?}, {row_count} rows");
-            let cluster = Cluster::start(4, durability).await;
-            let index = begin_slow_seal(&cluster, role_index).await;
-            let request = KeyedRequest::new_timed(&cluster, index, INSERT);
-            // A later commit would make a dropped record seem durable.
-            let insert_rows = async {
-                sleep(Duration::from_millis(100)).await;
-                cluster.insert_rows(index, row_count).await;
-            };
-            let (result, ()) = tokio::join!(request.send(&cluster, index, Settle), insert_rows);
-            assert_eq!(result, Err(ErrorKind::NotApplied), "{case}");
-            let late_result = request.send(&cluster, index, First).await;
-            assert_eq!(late_result, Err(ErrorKind::NotApplied), "{case}");
-            assert_eq!(cluster.count_rows(index).await.unwrap(), row_count as u64);
-        }
+/// Loses the member at `role_index`, and settles keys on a survivor before, during and after its slow seal.
+async fn check_settlements_during_seal(role_index: usize) {
+    for (durability, row_count) in LEVELS
+        .into_iter()
+        .flat_map(|level| [(level, 1), (level, 0)])
+    {
+        let cluster = &Cluster::start(4, durability).await;
+        let group = cluster.get_group(0).await;
+        let index = group[usize::from(role_index == 0)];
+        cluster.set_put_delay(index, Duration::from_secs(2));
+        cluster.crash_servers(&[group[role_index]]);
+        // It makes a successor run writes before its seal has won, and adds no entry to that seal.
+        let empty_write = KeyedRequest::new_timed(cluster, index, "DELETE FROM item WHERE 0");
+        let settle_key = async |delay_seconds| {
+            sleep(Duration::from_secs(delay_seconds)).await;
+            let request = KeyedRequest::new_timed(cluster, index, INSERT);
+            // The later copy would run if the record of the settlement had been dropped.
+            for kind in [Settle, First] {
+                assert_eq!(
+                    request.send(cluster, index, kind).await,
+                    Err(ErrorKind::NotApplied),
+                    "{durability:?}, {row_count} rows, {kind:?} after {delay_seconds} s"
+                );
+            }
+        };
+        // A later commit would make a dropped record seem durable.
+        let insert_rows = async {
+            sleep(Duration::from_secs(11)).await;
+            cluster.insert_rows(index, row_count).await;
+        };
+        let (result, ..) = tokio::join!(
+            empty_write.send(cluster, index, First),
+            join_all((1..=10).map(settle_key)),
+            insert_rows
+        );
+        result.unwrap();
+        assert_ne!(cluster.get_group(index).await, group);
+        assert_eq!(cluster.count_rows(index).await.unwrap(), row_count as u64);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn settlement_during_a_takeover_is_stored_in_the_next_epoch() {
-    check_settlement_during_seal(0).await;
+    check_settlements_during_seal(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn settlement_during_a_change_of_group_is_stored_in_the_next_epoch() {
+    check_settlements_during_seal(1).await;
 }
