@@ -9,3 +9,77 @@ On one machine, a campaign of 60 servers passes, with zones. Loopback has no rou
 The first rehearsal overloaded its hosts before any fault, so it left a third: **do hosts of four cores with three servers each, at 0.4 requests a second for a tenant, stay under half of their CPU and within their disks?**
 
 They do, at 23%. The large run then had 200 such hosts.
+
+[docs/fleet.md](../docs/fleet.md) has its figures. The three runs took 17, 22 and 279 core-hours.
+
+## What did not scale in the benchmark
+| Problem | Change |
+|---|---|
+| A fixed timetable either idles or misses its first losses | A coordinator starts it when all clients are ready, and aborts a failed setup within a second |
+| A gateway held a connection for each request in flight, which [exhausted the shards' descriptors](rack-loss.md#what-stalled-the-rehearsals) | One HTTP/2 connection to each shard. 12 shards of 8 cores served 170,000 requests, or 7 GB, a second |
+| Each client listed all tenants, and fetched the whole trace | It asks for its own. A role without tenants reads the fleet's statistics |
+| Each tenant's client parsed 600 URLs, and finished requests stayed in memory | 16 seeds; results are collected as they arrive |
+| The hash gives the busiest of 16 shards 1.62 times the mean share of prefixes | 12 shards, for which it is 1.22 |
+
+One call of `pagefill token` in 4,000 ended with SIGSEGV, in glibc's `pthread_detach` of an exiting thread. `32a3ad79` joins the threads.
+
+## The rehearsals
+Both had 72 servers and 4,800 tenants, and lost two of 12 racks and then a zone.
+
+| | First | Second |
+|---|---|---|
+| Server hosts; requests a second | 12 of 6 cores; 4,800 | 24 of 4 cores; 1,920 |
+| CPU before any fault | 75%, with 4% of requests failing | 23% |
+| The mix at the racks' losses | Not saved | 223 / 618 and 361 / 1,716 |
+| The mix at the zone's loss | Takeovers of up to 97 s | 1,880 at the median; 13% failed |
+
+A request of this traffic costs 3.3 ms of server CPU on loopback, with a flat profile. Most tenants send less than one a second, so caches are cold and each read needs a vote. My wrong guess was that one request a second for each tenant would use half of the CPU.
+
+## What failed in the product
+Nine servers on three cores reproduce the zone's collapse in three minutes, at roughly three times their capacity: a campaign of 540 tenants of 200 MB with `--rate 540 --racks 9 --zones 3 --losses crash:25-55:zone`, and `taskset` giving each zone one core. Each figure is one run on a busy machine.
+
+| Finding | Change | Gain |
+|---|---|---|
+| A takeover's manifest and log reads waited behind the tenant's misses, most of them for expired requests. Late timers look like a queue in the store, so the tenant's window allowed one read at a time | Whole objects go first (`e4f7fe1a`) | Median takeover 3.9 s, from 31 s twice. The build also had `c96a4676` and others, so that is not this change alone |
+| A new server calls every member, and each listed its record. Starting 300 servers made 338,000 listings, of which 182,000 were throttled | Beyond three unknown senders, they share a listing (`b0bc9c12`) | 600 servers started in 30 s with 39 throttled requests, at 50 ms apart instead of 20 |
+| 25 to 40% of reads waited over 25 ms for a vote, and then sent a GET and a LIST | The timeout adds four round trips (`0f52b9e5`) | None in the collapse. The large run had under 1.5%, at a lower load |
+| Every request sent its own settlement of each abandoned write: 1,500 a second, beside 900 writes | They share one (`b01eea94`) | None in the collapse |
+| Requests waited 1.7 s for a turn, and none was refused, as only 150 waited | A wait of 750 ms ends that exemption (`6a54ea9b`) | Refusals appear; goodput did not rise |
+
+I expected the last three to end the collapse. With all five, most requests still fail for 25 s. The scheduler admits only the SQL of requests; run-ahead, store reads, standby loads and pings take the rest of each pass of the runtime.
+
+### Settlements that never ended
+After each overload, 0.02 to 1.5% of the tenants answered no request of their own client, although plain requests succeeded. I suspected a lost page read, and then the commit queue. A log line showed the settlement of an abandoned write waiting for a record that the log lacked, one epoch later. An owner's own seal dropped the entries without pages that it had not carried, since it compared txids.
+
+## The large run
+```sh
+pagefill-bench campaign --host $IP --coordinator-host ... --store-hosts ... --client-hosts ... --server-hosts ... \
+    --key-file cluster.key --servers-per-host 3 --racks 20 --zones 3 --serve-arg=--worker-threads=2 \
+    --tenants 40000 --rate 20000 --miss-rate 200 --fill-duration 40s --min-free-space 200MB \
+    --applications tracker:200MB,shop:200MB,chat:200MB,mail:200MB,tracker:500MB,shop:500MB,chat:500MB,mail:500MB,mail:1GB \
+    --history-timeout 110s --read-back-timeout 75s \
+    --losses crash:40-52,silent:68-80,crash:96-108,silent:124-136,crash:152-164,silent:180-192,crash:240-265:zone
+```
+
+It had a coordinator of 4 cores, 12 store hosts of 8, 24 clients of 4 and 200 server hosts of 4, all named by IP address. Each had 24 GB free on ext4, of which the setup took 6. The hosts started in 3.5 minutes. Templates and clones took 70 s, opens 135 s, histories 125 s, the wait for standbys 75 s, and the timetable 265 s. A script sampled every server's metrics each 8 s.
+
+| Cause of the tail | Evidence |
+|---|---|
+| **Standbys were not loaded.** Incomplete owners had not finished their own working sets | 21% at the first loss and about 31% later. Maintenance reads were 1.3 GB/s until that loss. The median was 364 without a standby, and 265 with one |
+| **The fills kept a queue.** Servers had learned their baselines in the setup, which had little idle time | 24 sampled baselines were 72 to 189 ms, against a true 55. The longest queue was 160 ms at the median, and other tenants' misses took 120 to 167 |
+| **Detection and hops are slower than on loopback** | A tenant's first store request left 79 ms after the fault, and 172 at p90 |
+| **Majority leases lapsed**, as their GET has 200 ms | 70 to 430 lapses a second. Their cost was not separated |
+| **A few machines were slow, and kept their tenants** | Three had 438 of 635 false failovers until the zone's loss. One was 94% busy throughout, with a stalling disk. No server declared itself slow |
+| **A zone is 29 lost tenants for each surviving core** | The survivors' CPU was saturated and the store's links were idle. Standbys were sent 286 GB in 25 s. 3,828 moves began, as the disks could not hold the fills |
+
+Conditions that were not met: sizes up to 30 GB with a median of 1 GB, 1,000 samples for each p99, and the held-out schema. The zone's loss began at 53% CPU instead of 40, probably because the raised egress let earlier fills run.
+
+### Mistakes in the method
+- **A client had 1,667 tenants and 20,000 descriptors.** I had counted 5 sockets for a tenant, and the zone's loss needed over 12. My log of the machine's load then failed to open `/proc/stat`, which ended 22 clients with their samples and their record of the writes. That reading can no longer end a host, and a campaign refuses so many tenants. Use 48 clients of 2 cores. The rehearsals had the same ratio and survived, probably because their clients had fewer servers to try.
+- The histories reached 42% of their length, and the wait for standbys covered one rack for 60 s. It now covers every rack that fails, for 3 minutes. Neither this change nor the previous one has run on a fleet. Allow 5 minutes more for the setup.
+- Tenants that failed over during the setup, 548 of them, kept filling.
+
+### What to try next
+1. Let a baseline fall quickly once the store is faster than it, or measure it apart from the server's own CPU delay.
+2. Cancel misses that no request waits for, and let fills and standby loads yield while requests wait for turns.
+3. Slow a waiting request's pings by the server's recent jitter. The first rehearsal had 2.3 pings for each request.

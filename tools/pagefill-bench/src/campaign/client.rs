@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use futures::future::join_all;
 use pagefill_testkit::StoreLocation;
 use tokio::time::{sleep, sleep_until};
@@ -81,7 +82,9 @@ pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
     let client = start_client(host, describe_role(arguments, Some(index))).await?;
     let failing_racks = arguments.list_down_racks(Duration::ZERO..Duration::MAX);
     let mut report = client.load_histories(&failing_racks).await?;
-    client.wait_for_standbys(&arguments.losses[0].racks).await?;
+    client
+        .wait_for_standbys(&failing_racks, arguments.standby_timeout)
+        .await?;
     coordinator.report_stage(Stage::Ready).await?;
 
     let (origin, end) = (
@@ -215,7 +218,7 @@ async fn measure_loss(
     let (mut report, reload_report, load) = tokio::try_join!(
         client.measure_loss(&loss, wait_for_fault),
         measure_reload,
-        measure_machine_load(fault_time),
+        measure_machine_load(fault_time).map(Ok),
     )?;
     report.merge(reload_report);
     if !client.tenants.is_empty() {

@@ -1,6 +1,7 @@
 //! The roles that run processes: a shard of the store, and a host's servers with their gateway.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -51,26 +52,29 @@ fn read_machine_ticks() -> Result<[f64; 3]> {
     Ok([total - idle - io_wait, steal, total])
 }
 
+/// Returns the busy and the stolen percentage of this machine's CPU, or NaN if a reading fails.
+async fn measure_machine_percentages(interval: Range<Instant>) -> [f64; 2] {
+    let read_ticks = || read_machine_ticks().unwrap_or([f64::NAN; 3]);
+    sleep_until(interval.start).await;
+    let before = read_ticks();
+    sleep_until(interval.end).await;
+    let after = read_ticks();
+    [0, 1].map(|index| (100.0 * (after[index] - before[index]) / (after[2] - before[2])).round())
+}
+
 /// Returns the percentage of this machine's CPU that is busy in the burst after `fault_time`.
-pub async fn measure_machine_load(fault_time: Instant) -> Result<f64> {
-    sleep_until(fault_time).await;
-    let before = read_machine_ticks()?;
-    sleep_until(fault_time + BURST_DURATION).await;
-    let after = read_machine_ticks()?;
-    Ok(100.0 * (after[0] - before[0]) / (after[2] - before[2]))
+pub async fn measure_machine_load(fault_time: Instant) -> f64 {
+    measure_machine_percentages(fault_time..fault_time + BURST_DURATION).await[0]
 }
 
 impl Host<'_> {
-    pub async fn log_machine_load(&self) -> Result<Infallible> {
+    /// A failed reading, as for lack of descriptors, must not end the host and discard its results.
+    pub async fn log_machine_load(&self) -> Infallible {
         loop {
-            let before = read_machine_ticks()?;
-            sleep(LOG_INTERVAL).await;
-            let after = read_machine_ticks()?;
-            let [busy_percent, steal_percent] = [0, 1].map(|index| {
-                (100.0 * (after[index] - before[index]) / (after[2] - before[2])) as u32
-            });
-            let disk = rustix::fs::statvfs(&self.options.work_directory)?;
-            let free_disk_mb = disk.f_bavail * disk.f_frsize / 1_000_000;
+            let interval = Instant::now()..Instant::now() + LOG_INTERVAL;
+            let [busy_percent, steal_percent] = measure_machine_percentages(interval).await;
+            let disk = rustix::fs::statvfs(&self.options.work_directory).ok();
+            let free_disk_mb = disk.map(|disk| disk.f_bavail * disk.f_frsize / 1_000_000);
             tracing::info!(busy_percent, steal_percent, free_disk_mb, "machine");
         }
     }
@@ -130,7 +134,7 @@ impl Host<'_> {
             })?;
         let mut report = Report::default();
         for loss in &arguments.losses {
-            let load = measure_machine_load(self.wait_for_loss(loss).await?).await?;
+            let load = measure_machine_load(self.wait_for_loss(loss).await?).await;
             report.add_value("store host CPU % in the first 500 ms", load);
         }
         self.coordinator.wait_for_end().await?;

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, try_join_all};
+use rustix::process::{Resource, getrlimit};
 
 use self::coordinator::{Coordinator, Stage, start_coordinator};
 use self::timetable::ScheduledLoss;
@@ -25,6 +26,8 @@ use crate::rack_loss::{LoadOptions, ServerPlan, configure_options};
 use crate::report::Report;
 
 const BUCKET: &str = "pagefill";
+/// A tenant's client keeps about 5 sockets, and had over 12 after the loss of a zone.
+const DESCRIPTORS_PER_TENANT: u64 = 24;
 /// The other hosts learn of the end in this time.
 const COORDINATOR_EXIT_DELAY: Duration = Duration::from_secs(5);
 
@@ -65,6 +68,9 @@ pub struct Arguments {
     /// All hosts exit if the setup takes longer
     #[arg(long, default_value = "20m", value_parser = humantime::parse_duration)]
     setup_timeout: Duration,
+    /// The setup's limit on waiting for the standbys of the racks that will fail
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    standby_timeout: Duration,
     /// Losses as FAULT:START-END[:zone], in seconds after the setup, such as crash:20-32,silent:60-90:zone
     ///
     /// The racks, or zones, fail in turn. Each returns with empty disks at END, unless the traffic
@@ -161,6 +167,15 @@ pub async fn run(
         "--zones {} must be from 1 to --racks",
         arguments.zones
     );
+    let client_tenant_count = arguments
+        .load
+        .tenants
+        .div_ceil(arguments.client_hosts.len()) as u64;
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        client_tenant_count * DESCRIPTORS_PER_TENANT <= descriptor_limit,
+        "each of the --client-hosts has {client_tenant_count} tenants, which need up to {DESCRIPTORS_PER_TENANT} file descriptors each; the limit is {descriptor_limit}"
+    );
     let mut arguments = arguments.clone();
     timetable::assign_racks(&mut arguments.losses, arguments.racks, arguments.zones)?;
     let total_mb_per_s = options.total_mb_per_s;
@@ -213,7 +228,7 @@ pub async fn run(
     let result = tokio::select! {
         result = try_join_all(roles) => result,
         Err(error) = coordinator.send_heartbeats() => Err(error),
-        Err(error) = host.log_machine_load() => Err(error),
+        never = host.log_machine_load() => match never {},
     };
     if let Err(error) = &result {
         coordinator.report_failure(error).await;

@@ -37,7 +37,6 @@ const UNTIMED_REQUESTS_PER_SERVER: usize = 20;
 const MIN_UNTIMED_CONCURRENCY: usize = 6;
 const UNTIMED_ATTEMPT_COUNT: usize = 5;
 const STATUS_CONCURRENCY: usize = 16;
-const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// This client's part in a cluster.
@@ -324,9 +323,13 @@ impl LoadClient {
     }
 
     /// Waits until each tenant in `failing_racks` has a loaded standby. A tenant that has none
-    /// after the timeout is measured all the same.
-    pub async fn wait_for_standbys(&self, failing_racks: &[usize]) -> Result<()> {
-        let deadline = Instant::now() + STANDBY_TIMEOUT;
+    /// after `timeout` is measured all the same.
+    pub async fn wait_for_standbys(
+        &self,
+        failing_racks: &[usize],
+        timeout: Duration,
+    ) -> Result<()> {
+        let deadline = Instant::now() + timeout;
         loop {
             self.refresh_statuses(&[]).await?;
             let is_waiting = |status: &&TenantStatus| {

@@ -20,6 +20,7 @@ use crate::tokens::{Tokens, create_key_file};
 
 const SECOND: Duration = Duration::from_secs(1);
 const WARM_UP: Duration = Duration::from_secs(5);
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BACK_TIMEOUT: Duration = Duration::from_secs(600);
 const CALIBRATION_STEP_COUNT: usize = 4;
 const CALIBRATION_STEP: Duration = Duration::from_secs(3);
@@ -183,7 +184,7 @@ impl Machine<'_> {
             .collect();
         for (index, &rack) in failing_racks.iter().enumerate() {
             report.merge(client.load_histories(&failing_racks[index..]).await?);
-            client.wait_for_standbys(&[rack]).await?;
+            client.wait_for_standbys(&[rack], STANDBY_TIMEOUT).await?;
             let rate = match *rate {
                 Some(rate) => rate,
                 None => *rate.insert(self.calibrate_rate(&client, &racks, &mut report).await),
