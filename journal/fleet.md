@@ -49,7 +49,7 @@ Nine servers on three cores reproduce the zone's collapse in three minutes, at r
 I expected the last three to end the collapse. With all five, most requests still fail for 25 s. The scheduler admits only the SQL of requests; run-ahead, store reads, standby loads and pings take the rest of each pass of the runtime.
 
 ### Settlements that never ended
-After each overload, 0.02 to 1.5% of the tenants answered no request of their own client, although plain requests succeeded. I suspected a lost page read, and then the commit queue. A log line showed the settlement of an abandoned write waiting for a record that the log lacked, one epoch later. An owner's own seal dropped the entries without pages that it had not carried, since it compared txids.
+After each overload, 0.02 to 1.5% of the tenants answered no request of their own client, although plain requests succeeded. I suspected a lost page read, and then the commit queue. A log line showed the settlement of an abandoned write waiting for a record that the log lacked, one epoch later. An owner's own seal dropped the entries without pages that it had not carried, since it compared txids. `0154cca7` fixes that, and has not run on a fleet.
 
 ## The large run
 ```sh
