@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Losing a rack on real machines](rack-loss.md)
 - [Cutting round trips to the dependency depth](round-trips.md)
 - [The bytes, rounds and CPU of a first answer](first-answer-cost.md)
+- [Where the milliseconds of a first answer go](first-answer-timelines.md)
 - [When a standby takes over](takeover-timeout.md)
 - [Leaf sketches](leaf-sketches.md)
 - [Choosing a standby's pages by measured benefit](standby-selection.md)
@@ -48,6 +49,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The write-ahead log](write-ahead-log.md)
 - [A failed, full or stalled disk](failing-disks.md)
 - [Undo: restore in place and undeletion](undo.md)
+- [Provisioning through the admin API](provisioning.md)
 - [A consistent copy in a second bucket](disaster-recovery.md)
 - [Importing a database that is not at rest](import-consistency.md)
 - [Moving in without a freeze](migration.md)

@@ -34,3 +34,5 @@ A disk whose writes alone were slow was not detected. The probe now also overwri
 - A sync of over 200 ms counts only while the process has written under 600 MB in its last 120 samples. So a server with a fill, or with a lasting 20 MB/s of its own, is not judged by its syncs.
 - The other servers' syncs must take under 40 ms, but only for this kind of slowness. Otherwise a noisy shared disk would stop the shedding of a server without CPU.
 
+
+At first, one slow sync in 30 s kept a shedding server in that state. After a stall of 3 s on a shared disk, one of three servers then stayed out for 62 s, and every group lacked its witness. Only six in a row now delay the recovery.

@@ -97,15 +97,29 @@ impl SpeedHistory {
 
     /// A server that `was_slow` stays so for long, so that its tenants do not move back and forth.
     pub fn find_slowness(&self, was_slow: bool) -> Option<Slowness> {
-        let is_lasting = |test: fn(&SpeedSample) -> bool| match was_slow {
-            true => self.0.iter().any(test),
-            false => self.count_recent_samples(test) == SLOW_SAMPLE_COUNT,
+        // Returns whether `count` samples in a row pass `test`, within the period that matters.
+        let has_run = |test: fn(&SpeedSample) -> bool, count: usize| {
+            let period = if was_slow {
+                usize::MAX
+            } else {
+                SLOW_SAMPLE_COUNT
+            };
+            let mut run_length = 0;
+            self.0.iter().take(period).any(|sample| {
+                run_length = if test(sample) { run_length + 1 } else { 0 };
+                run_length == count
+            })
         };
-        if is_lasting(SpeedSample::is_slow) {
+        if has_run(
+            SpeedSample::is_slow,
+            if was_slow { 1 } else { SLOW_SAMPLE_COUNT },
+        ) {
             return Some(Slowness::CpuOrReads);
         }
+        // A healthy disk has single slow syncs too, so those do not delay a recovery.
         let written_bytes: u64 = self.0.iter().map(|sample| sample.written_bytes).sum();
-        (is_lasting(SpeedSample::has_slow_write) && written_bytes < MAX_STARVED_WRITTEN_BYTES)
+        (has_run(SpeedSample::has_slow_write, SLOW_SAMPLE_COUNT)
+            && written_bytes < MAX_STARVED_WRITTEN_BYTES)
             .then_some(Slowness::Writes)
     }
 }
@@ -174,6 +188,22 @@ mod tests {
             assert!(history.is_healthy(Slowness::CpuOrReads));
             assert!(!history.is_healthy(Slowness::Writes));
         }
+    }
+
+    #[test]
+    fn single_slow_syncs_do_not_delay_a_recovery() {
+        let mut history = SpeedHistory::default();
+        for index in 0..SLOW_SAMPLE_COUNT + RECOVERY_SAMPLE_COUNT {
+            let is_slow = index < SLOW_SAMPLE_COUNT || index % 20 == 0;
+            history.record_sample(SpeedSample {
+                write_duration: Duration::from_millis(if is_slow { 300 } else { 1 }),
+                ..SpeedSample::default()
+            });
+            if (SLOW_SAMPLE_COUNT..RECOVERY_SAMPLE_COUNT).contains(&index) {
+                assert_eq!(history.find_slowness(true), Some(Slowness::Writes));
+            }
+        }
+        assert_eq!(history.find_slowness(true), None);
     }
 
     #[test]
