@@ -127,3 +127,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [The figures of the hot-key benchmark](hot-key-figures.md)
 - [The final figures on one machine](one-machine-figures.md)
 - [Lookup hints](lookup-hints.md)
+- [Changes that need no upgrade step, by release](changes-by-release.md)
