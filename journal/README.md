@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Quotas and usage](quotas-and-usage.md)
 - [The listener, shutdown and local processes](front-end.md)
 - [A status page that knows when it is stale](status-page.md)
+- [Diagnostics: metrics, logs and thresholds](diagnostics.md)
 
 ## SQL and clients
 

@@ -61,3 +61,9 @@ A test of memory began to fail by a step of 130 MB. I blamed the decoding of zer
 ## What is left
 
 The checksums are mapped, so a disk that fails a read of them ends the process with `SIGBUS`, and its tenants fail over.
+
+## Resulting limits
+
+On a nearly full disk, small merges continue, but layers accumulate until the disk has space. Eviction takes pages that were not used recently, and the tenant becomes incomplete. While disk writes fail or stall, a quarter of `--page-memory` is the page cache.
+
+With the `discard` mount option, deleting a half-filled file takes about 10 s for each gigabyte, because it has many extents.

@@ -53,3 +53,13 @@ The mistake that causes an outage is to remove the old key before every server h
 Polling the file was rejected: a half-copied file can be valid, and the operator would not learn when all servers have it. SIGHUP reloads one server. It used to end the process without a handover, which no test had sent. Log writes no longer panic when the terminal has gone, since a server now outlives it.
 
 `crates/pagefill/tests/cli/credentials.rs` rotates the key of three to five servers under checked writes, with no failed request. With the comparison of issue times removed, both revocation tests fail.
+
+## Details of the result
+
+- `pagefill keygen` writes 32 random bytes in Base64, with mode 0600. Any random line of at least 32 printable ASCII characters works; a byte order mark and line ends are ignored. HKDF-SHA256 derives the Ed25519 key and the peer key from it.
+- A key file holds up to 8 keys, one on each line. A server that starts with no key of the running servers exits with an error.
+- Retired keys are recorded in `cluster/keys`, and `key reload` refuses a file with one. To use one again, delete that object and restart the servers.
+- `id`, `a` and `exp` mean what they do in libsql-server.
+- `pagefill revoke` takes 5 s, or until the tenant's group has replaced a member that is down.
+- With `--no-auth`, a `Host` with a period is refused unless it is an IP address or under `localhost`.
+- Libraries never log at the `trace` level. The request log holds the method, path, status and duration.

@@ -105,3 +105,12 @@ The bound costs spread, and the placement test's limit went from 90% of the surv
 A failover's seal names the new group with no time for a ping. In a silent rack loss the cached state would call the dead owner's neighbours alive. So the first suspicion of a server pings its partners in that rack, and they are suspected too before the takeover timeout ends.
 
 A returned server still becomes a standby only when a group changes.
+
+## The resulting rules
+
+| Situation | What moves |
+|---|---|
+| A server's running fills need more space than its disk has, or the disk fails | Within seconds, its incomplete tenants move as they are to servers with room. Complete ones move if that is the only way to make room |
+| A server has less than 80% of the mean load, or another has over 120% | The lighter server takes up to 8 tenants at a time until neither holds. It fills each one first, with spare bandwidth, and keeps a fifth of its disk free |
+
+Load counts bytes, 256 MiB for each tenant and 32 MiB for each request a second. A standby is chosen among servers with disk space to inherit the tenant. A new server takes new tenants and standbys at once, and others from 30 to 45 s later. A server that restarts within 80 s gets back those tenants that are still far from filled. A closed tenant reopens on its last owner, which keeps the files for 30 days, unless it restarts or a fill needs their space.

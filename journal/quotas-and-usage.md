@@ -89,3 +89,9 @@ That run's 3,000 inserts, through all three servers, were reported as 3,000 requ
 | The flush each minute | `counts_older_than_a_minute_outlive_their_server` |
 
 The last three were removed in one build, and no other quota or usage test in it failed.
+
+## What a report costs and omits
+
+A server stores its totals once a minute, at shutdown and for each report; an idle server writes nothing. A report reads one object for each server process and each hour or whole day. It also reads the manifest of each closed tenant that it returns or sorts by size, about 2,000 a second.
+
+`CPU_S` omits waits, run-ahead, replication and compaction. Rows that an index search or a bare `count(*)` visits and does not return show only in CPU time. Latency includes waits for pages, locks and commits. `STORED` and `HISTORY` omit the log records of earlier states.

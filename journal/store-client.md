@@ -147,3 +147,20 @@ One run of each variant of `7718eeb`, with 8 cores a server, 6 shards and 1,200 
 - Servers are not fair to each other. Small errors of their baselines leave the slowest with 0.06 to 0.2 of the mean rate, and under a rate limit with 0.01. The link stays full, and slow servers take over as others finish.
 - After the store's latency rises by 20 ms, a lone fill averages 77% of its link over the next 40 s.
 - Constants were chosen on the model and checked on the stand-in. Nothing was measured on Amazon S3.
+
+## Startup tests, connections and credentials
+
+The startup tests send about 40 requests under `probes/`. Of 16 concurrent writes with one condition, at most one may succeed. GetObject must return the ETag of the write, and ListObjectsV2 must list the key. Key order, `Range` and `NoSuchKey` are also checked on every later reply. `copy`, `verify --all` and the servers' sweeps are the users of `delimiter`.
+
+The store's addresses are cached for 5 s, and stay in use while a new lookup is slow or fails. A step of over a second in the `Date` header counts once 8 replies in a row agree on it. The machine's role is refreshed in the background, and requests keep using the current credential while its service is slow or throttled.
+
+A server has at most 2,144 calls in flight, besides their hedges. It keeps 32 idle connections, and closes any others after 2 to 4 s. Each of its two [leases](../docs/guarantees.md#protocol) has a connection of its own, which stays open when the store accepts no new ones.
+
+Each server keeps 8 connections in use, so that a failover's first reads need no handshake. It measures whether the store closes a connection within 30 idle seconds. If so, as on S3, that costs 2 HEAD requests a second; otherwise 0.3.
+
+The figures above for 20 servers and 1,800 reads a second come from this command. With 200 servers, the p99 of misses is 2.6 times idle, in simulation.
+
+```sh
+cargo run --release -p pagefill-store --example fill_contention -- --servers 20 --standbys 9 \
+  --total-mb-per-s 400 --prefix-reads-per-s 1800 --queue-depth 8 --read-bytes 1000000 --misses-per-s 200
+```

@@ -147,3 +147,21 @@ A frozen process may return at any time, and must then find its revocations.
 - A server that alone is slow, but still answered, keeps its tenants unless their commits stall.
 - **Recovery under a tight limit on the bucket is not shown.** `overload` with 1,500 reads a second and 80% of requests throttled for 20 s gave no result in 170 s on either build. With 900 a second, near the traffic's own demand, most requests still failed 30 s after the throttling, both before and with the first version of these changes. That version had no early retry of the lease, and the machine was oversubscribed.
 - None of this has run with 600 servers.
+
+## The resulting rules
+
+| Situation | What a server does |
+|---|---|
+| Six replies in a row take 1.4 times the usual latency | Limits the bytes in flight of each tenant that misses over 192 kB a second. At twice the usual latency it also hedges no miss at once |
+| A tenant's replies take over 250 ms | Sends its requests once. It hedges only one that takes twice as long as the last |
+| They take over 500 ms | Lowers its limit of 256 misses in flight with the square of the latency: to 64 at 1 s, and 7 at 3 s, or 16 within 64 KiB. A miss that has queued for 30 s fails |
+| A tenant's requests get no reply | Fails them after 10 s. Other tenants' reads and commits are not delayed, except that a scan can take one more round trip. Their fills and compactions can wait |
+| The store throttles | Hedges nothing at once for 2 s, and after repeated throttling nothing at once in a failover for up to 10 minutes. The bucket lease is retried sooner than any other request |
+| It throttles several tenants | Those throttled in the last 10 s share a limit on requests in flight, which halves with every four, and take turns to retry. Other tenants are exempt. Time in that queue counts toward a timeout only after 24 throttled replies in a row |
+| It throttles under 5% of reads | Keeps one background read in flight, or its part of 100 in a larger cluster |
+| The link of a server, `import`, `restore` or `copy` is slow | Goes on while a download's bytes arrive, and while uploads together move 1 MB/s |
+| The store is slow or throttles at start | Waits, with a warning every 10 s. `/health` does not answer meanwhile |
+| No read has succeeded for 3 s, or 15 s under throttling, while most peers hold their leases | Passes its tenants on |
+| A commit has waited 5 s | Passes that tenant on only if a peer's test writes to its prefix succeed three times, and its own fail. They go to `log/` and, during a large commit's upload, also to `layers/`. A failing compaction alone [moves no tenant](bugs/261-write-probe-misses-layers-prefix.md#still-open) |
+
+`pagefill-bench overload` measures the recovery. With 24 servers on one machine, it was immediate after 20 s of stalled prefixes, and took 10 s after 20 s in which every request was 1.7 s slower and the store ran out of descriptors. 120 servers also [recovered from repeated rack losses](hot-key-figures.md#repeated-losses-on-one-machine) under a bucket-wide limit of about two reads a second for each tenant. Lower limits have not been tried there.
