@@ -38,3 +38,9 @@ Pins are not copied. A fork and its source are copied at different moments, so t
 | The same, with 256 tenants at once in place of 64 | 10.9 s | 20,188, 6,068, 7,064 |
 
 The first version read 64 slots past every tenant's floor, as `restore` did, to detect lost records. The listing already proves more than that, so the window is now the number of listed records. I expected that to cut the time too, but a round is bound by the serial requests of each tenant. `verify --all` went from 69,104 reads to 7,004, and takes 20 s either way. The first copy of a 2.1 GB tenant, stored as 462 MB, took 6.3 s.
+
+### Requests of a round, after later changes
+
+A round lists each bucket with up to 260 requests. An unchanged tenant costs 2 reads and a listing, and a name whose tenant has expired 4 reads. The record of each past `pagefill cutover` costs 4 reads, and new tenants wait for another listing of those records. A changed tenant costs about 40 requests, and a read and a write for each new object. A log record that an interrupted round has left costs a 4-byte read in each bucket. Against a store that takes 30 to 80 ms, a round of 1,000 small tenants takes 1.5 s if none has changed, and 11 s if all have.
+
+In a recovered cluster, the first open of each tenant takes two more round trips, which fence any write of `copy` that is still in flight.

@@ -23,3 +23,7 @@ In the terminal's process group, Ctrl-C would reach the store and the servers to
 - `/` was first only the status page. Clients that name their tenant in `Host` open their WebSocket there too, so it dispatches on the handshake header.
 - With a fill cap sized for one tenant, the demo's fill took 18 s, because rendezvous hashing put 7 of its 9 tenants on one server. The hash was suspected and cleared: 3,000 names split 1,023, 993 and 984. The cap now scales with the tenant count, and the whole demo takes 12 s.
 - One run showed four takeovers of 436 ms each on three different servers, against 43-63 ms with the directories on tmpfs. Equal times on independent servers point to one stalled `fsync` in the shared stand-in; the disk was busy with builds. This was not traced further.
+
+## Process limits and deployment files
+
+The server raises its limit on file descriptors to the hard limit. SQL runs on a pool of at most 1,100 threads, apart from `--worker-threads`. The unit in `deploy/` passes `systemd-analyze verify`, and a server with its settings makes only system calls that it allows.

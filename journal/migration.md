@@ -47,7 +47,7 @@ All 14 runs with a lossy replica since then were refused, and were exact after t
 
 ## The repair turned out to be the simpler method
 
-A refused cutover needs a way forward, which is to read the source's file. The reader for the checksum already gives a consistent image with a pause for the WAL only, so `import FILE --cutover` is 50 lines. It needs no Litestream, and it is the fastest method: 0.73 to 0.96 s against 1.0 to 1.3 s through a bucket. Following a replica remains useful where the application's machine should have neither credentials nor a second copy of the database. docs/migration.md has all timings. About 0.3 s of each is the first request's cold open, and without `litestream sync` Litestream's two one-second timers add 0.2 to 1 s.
+A refused cutover needs a way forward, which is to read the source's file. The reader for the checksum already gives a consistent image with a pause for the WAL only, so `import FILE --cutover` is 50 lines. It needs no Litestream, and it is the fastest method: 0.73 to 0.96 s against 1.0 to 1.3 s through a bucket. Following a replica remains useful where the application's machine should have neither credentials nor a second copy of the database. [Cutover times](#cutover-times) has all timings. About 0.3 s of each is the first request's cold open, and without `litestream sync` Litestream's two one-second timers add 0.2 to 1 s.
 
 ## Lineage and consistency
 
@@ -64,3 +64,49 @@ Resumption needs no record, because a creation is atomic: an active tenant is fi
 ## Checks of the tests
 
 Each of these makes a test fail: ignoring the file checksum, the timestamp check, the comparison with the last applied file, or the cutover's checksum; and dropping the last frames of the WAL.
+
+## Following a replica: details
+
+`cutover` needs no credentials. It stops the writes, records the token and a checksum of all pages in the source, and exits once Litestream has read that. It watches Litestream's directory `.FILE-litestream` for this, and only warns if there is none.
+
+The import ignores a cutover with another token, since that may have been undone. One command lists each replica 10 times a second, and at most 100 times a second in total. Given several files, `cutover --undo` undoes those that it can.
+
+| Event | Result |
+|---|---|
+| The replica is replaced, or no longer reaches back far enough | The import reads the newest snapshot, and uploads the pages that differ |
+| The replica has a gap, or a store is unavailable | A running import warns and waits; a starting one fails |
+| A file fails its checksum, or Litestream has begun again at TXID 1 in a used path | The import fails |
+
+## The exact conditions of four refusals
+
+| The database has | Remedy |
+|---|---|
+| An index of an expression, a virtual column, a `WHERE` or a collation, whose entries the servers compute differently | Drop it, and create it in the tenant |
+| A view or trigger that uses the `rowid` of a view or subquery. Only older versions of SQLite, such as Debian's 3.40.1, have one. Or one in which a `rowid` or `oid` could also be an alias, an outer column or a quoted string | Qualify the name with its table, rename the alias, or remove the parentheses around a join. Check the application's own queries too |
+| Rows that precede an `ADD COLUMN`, unless its default is NULL, a blob, a plain integer of up to 15 digits (quoted or not), text that stays text, or `TRUE` or `FALSE` outside a `TEXT` column. Versions read other defaults differently | Run the `UPDATE` that the error prints, in the source |
+| A full-text index that differs from its content. Versions produce different terms for a REAL, an expression or NUL | `--rebuild-fts` indexes all of the content again for the tenant |
+
+## Cutover times
+
+The time from the source's last commit to the tenant's first, for 10 MB and up to 100 commits a second. These are three runs each of a debug build on a busy 32-core machine, with Litestream 0.5.10 and a stand-in store that takes 30 to 80 ms for each request.
+
+| Method | Time |
+|---|---|
+| `--cutover` | 0.75 to 0.82 s |
+| `--follow` of a directory, with `litestream sync` | 1.74 to 1.88 s |
+| `--follow` of a bucket, with `litestream sync` | 1.20 to 2.48 s |
+
+```sh
+cd tests/clients   # after ./run has created .venv; LITESTREAM_BINARY names Litestream
+MIGRATION_SIZE_MB=10 PAGEFILL_BINARY=../../target/debug/pagefill .venv/bin/python -m unittest test_litestream
+```
+
+A table with a default outside the list above is scanned while writes are stopped, unless that default is not a constant, like `CURRENT_TIMESTAMP`. Comparing an index with its table added 1 to 2 s for 500,000 rows in 85 MB.
+
+| Pause of `--cutover` with an FTS5 index | 10 MB | 94 MB | 462 MB |
+|---|---|---|---|
+| Stored text, which is only scanned | 0.4 to 0.5 s | 0.7 to 1.3 s | 1.2 to 2.7 s |
+| A view, which is compared (`--view`) | 0.6 s | 1.8 to 2.2 s | 6.4 to 7.5 s |
+| Rebuilt by `--rebuild-fts` (`--stale`) | 0.9 to 1.1 s | 5.0 to 7.6 s | 33 to 44 s |
+
+These are two or three runs on the same machine, up to the import's exit, of `tests/cases/migration/cutover_under_full_text_writes.py` with `--rows=20000`, `200000` and `1000000`.

@@ -50,3 +50,10 @@ A download is a `GET`, but refuses a read-only admin token, which operators have
 ## OpenAPI
 `utoipa-axum` registers each route from its handler's annotation, so a route cannot be missing from the document. A test
 calls every operation, and validates requests and responses against schemas that it first closes to unknown fields.
+
+## Behavior that the OpenAPI description omits
+- A status request can take 4 s to find that an owner has stopped.
+- `gc` waits 5.5 s for the readers of the objects that it deletes.
+- `restore-points` returns 20 points by default and at most 10,000. `may_have_later_commits` says whether a `replicated` tenant may have more.
+- A complete tenant's local file is named `pages.incomplete` while it has unsynced writes.
+- To drain a server that has run before, that server reads every tenant's log to find those that need its disk.

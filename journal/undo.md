@@ -65,3 +65,9 @@ Two things were found while writing this:
 - Seals. The first seal of an epoch is never deleted, and seals now carry commits, so a purge would have left pages of the purged tenant for good. Collection overwrites such a seal with an empty one. It costs a read and a write once for each epoch.
 
 A `replicated` tenant at first shipped each batch as one merged commit, so a time selected a state up to 10 s earlier. The first version of the CLI test restored a txid inside a batch, and passed or failed by timing. A batch now keeps a restore point for every 250 ms.
+
+## Later figures
+
+A restore that read 100,000 log records took 145 s, in one run on a busy machine. `purge` returns after about 6 s.
+
+A state expires with the stored point after it, which is at most an hour later unless the tenant has its 32 points. Objects are deleted within about an hour after that, and sooner with a short retention. If a server dies before it has stored a point, and no request reopens the tenant, another server does so within about 90 minutes.

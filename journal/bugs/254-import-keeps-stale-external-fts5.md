@@ -29,7 +29,7 @@ scanned for a REAL if its content is stored and its tokenizer is not `trigram`. 
 | A view | 0.5, 1.3 s | 0.6, 2.2, 7.5 s |
 | Stale late rows | 0.6, 2.1 s | 1.1, 7.6, 44 s |
 
-The command is in docs/migration.md; `0fdca77` was not run at 462 MB. The last row is the price of a total remedy. A rebuild cannot precede the fence, because the
+The command is in [Cutover times](../migration.md#cutover-times); `0fdca77` was not run at 462 MB. The last row is the price of a total remedy. A rebuild cannot precede the fence, because the
 source's later pages could not be applied to a rebuilt copy.
 
 # Earlier fixes, up to `0fdca77`
