@@ -36,3 +36,24 @@ In `rack-loss`, 8% of first requests failed because their entry server was lost.
 ## A wrong answer that the fault run found
 
 `pagefill-faults run --failover-clients` saw one read of three commits that were then lost with their owner. The cause was not in the client. A transaction that must empty SQLite's page cache forgets the cache's dependency first, and empties it at SQLite's next read. An inline run whose budget ended between the two left the pages in the cache, and its repetition used them with no dependency. The need to empty the cache now lasts until SQLite has been told.
+
+## Measurements
+
+The wait after the loss of the server that a client was calling, as median / maximum in ms, through the Python driver and the proxy alike. No call failed.
+
+| Fault | Read | Write | Rest of a transaction of four statements |
+|---|---|---|---|
+| Crash | 23 to 26 / 40 | 155 to 158 / 176 | 165 to 170 / 227 |
+| Freeze | 25 to 26 / 57 | 194 to 198 / 264 | 226 to 230 / 270 |
+
+`tests/clients/measure_failover.py PAGEFILL 2` took 16 to 23 samples for each cell, with 72 small `bucket` tenants and three servers on 8 cores of a busy machine. A range spans the medians of the two clients.
+
+Through HAProxy:
+
+| The entry server | Slowest write | Failed writes |
+|---|---|---|
+| Stops | 0.3 s | 0 |
+| Crashes | 0.35 s | 0 |
+| Freezes | 1.2 s | 0 |
+
+These are the worst of five runs with eight writers and three servers on one busy machine, as in `tests/clients/test_haproxy.py`.

@@ -37,7 +37,7 @@ SQLite does not order the `RETURNING` rows of one `INSERT`, so SQLAlchemy insert
 | `executemany(returning=True)`, medians of three runs | 0.12 to 0.15 s | 0.22 to 0.28 s |
 | A local file | 0.02 to 0.03 s | 0.12 to 0.13 s |
 
-Those runs had a load of 70, and their slowest ORM insert took 0.43 s. At a load of about 115 the final code had ORM medians of 0.27 to 0.36 s. On a quiet machine, with a release build, Core took 0.10 s and the ORM 0.19 s, and the slowest of nine runs 0.25 s. One row takes 0.06 to 0.07 s, which is the store's PUT. A multi-row `INSERT` sorted by its keys was rejected by reading: after the key 2^63 - 1 SQLite generates random ones, and objects would silently get each other's keys. The first version used `executemany` for every insert. Where a file runs one statement, a failed one then kept its earlier rows, so it now replaces only the plan with one statement for each row.
+Those runs had a load of 70, and their slowest ORM insert took 0.43 s. At a load of about 115 the final code had ORM medians of 0.27 to 0.36 s. On a quiet machine, with a release build, Core took 0.10 s and the ORM 0.19 s, and the slowest of nine runs 0.25 s (`tests/clients/measure_inserts.py`, 32 cores, the stand-in store's default latency). One row takes 0.06 to 0.07 s, which is the store's PUT. A multi-row `INSERT` sorted by its keys was rejected by reading: after the key 2^63 - 1 SQLite generates random ones, and objects would silently get each other's keys. The first version used `executemany` for every insert. Where a file runs one statement, a failed one then kept its earlier rows, so it now replaces only the plan with one statement for each row.
 
 Transactions begin as in `sqlite3`, at the first change of rows. Beginning at the first statement would fail every session that reads and then waits 5 s, and would silently roll back DDL that a file keeps. Two exceptions begin one: a savepoint, whose `RELEASE` would otherwise commit, and `with_for_update()`, which SQLite's dialect ignores. SQLAlchemy skips the pool's rollback after a failed `commit()`, so the dialect rolls back.
 

@@ -72,3 +72,15 @@ tenant's txid stays, and the server counts and logs the tenant. Run once by a sc
 |---|---|
 | Python `libsql` 0.1.1 and 0.1.6, `libsql-experimental`; Node.js `libsql` 0.3.19 and 0.4.7; serverless 0.1.3, 0.2.4, 1.1.3, 1.2.3 and 1.4.0 | Refused, and no row is written |
 | 19 versions of `@libsql/client` from 0.1.6 to 0.18.0, `@prisma/adapter-libsql` 7.10.1 and Python's `libsql-client`, each over HTTP and WebSocket | Served |
+
+## What an application sees
+
+The metric `pagefill_refused_client_requests_total` counts refusals by `tenant` and `driver`. The log has a
+warning for each such pair, at most once a minute. A server names 1,000 pairs, and counts further ones without a tenant.
+
+Two of the drivers do not name themselves, so a program of your own can match them:
+
+| Taken for | Request | To avoid that |
+|---|---|---|
+| `django-libsql-backend` | A `v1` body as Python's `json.dumps` writes it, without `want_rows`, other than from `curl`, `http.client`, `requests` or `httpx`; or a `v1/batch` that starts with `BEGIN` and `PRAGMA foreign_keys = ON` | Use `v3/pipeline` |
+| `@tursodatabase/serverless` | A `v3` body in exactly that driver's encoding, other than from `curl` | Put `baton` last in the body |
