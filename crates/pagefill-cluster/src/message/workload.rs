@@ -185,7 +185,10 @@ impl PipelineRequests {
         match self {
             Self::Parsed(pipeline, _) => pipeline.workload.requests == [request],
             Self::Encoded(json) => {
-                json.len() <= 4 * STATEMENT_OVERHEAD_BYTES
+                // It spares most pipelines a second decoding. An extension replaces the opening brace.
+                let expected = serde_json::to_vec(&[&request]).expect("a request is valid JSON");
+                json.ends_with(&expected[b"[{".len()..])
+                    && json.len() <= 4 * STATEMENT_OVERHEAD_BYTES
                     && decode_json(json).is_ok_and(|(requests, _)| requests == [request])
             }
         }

@@ -63,7 +63,23 @@ impl Node {
             }
             Request::RelayListOwnedTenants(_) => return Ok(Reply::Refused),
             Request::Tenant(tenant, request) => {
-                return Box::pin(self.handle_tenant_request(&tenant, *request, &context)).await;
+                let handler = match *request {
+                    TenantRequest::Read {
+                        pipeline,
+                        known_route,
+                    } => {
+                        let read = self.answer_read(&tenant, pipeline, known_route).boxed();
+                        return tokio::select! {
+                            biased;
+                            result = read => result,
+                            () = context.lease.wait_for_abandonment() => Ok(Reply::Refused),
+                        };
+                    }
+                    request => self
+                        .handle_tenant_request(&tenant, request, &context)
+                        .boxed(),
+                };
+                return handler.await;
             }
         }
         Ok(Reply::Done)
@@ -93,14 +109,7 @@ impl Node {
     ) -> Result<Reply, RequestError> {
         let lease = &context.lease;
         Ok(match request {
-            TenantRequest::Read {
-                pipeline,
-                known_route,
-            } => tokio::select! {
-                biased;
-                reply = self.answer_read(tenant, pipeline, known_route) => reply?,
-                () = lease.wait_for_abandonment() => Reply::Refused,
-            },
+            TenantRequest::Read { .. } => unreachable!("`handle_request` answers a read"),
             TenantRequest::Execute { pipeline, attempt } => {
                 (self.answer_attempt(tenant, pipeline, attempt, None, lease)).await?
             }
@@ -247,7 +256,8 @@ impl Dispatcher for Node {
         request: Request,
         context: RequestContext,
     ) -> JoinHandle<Reply> {
-        tokio::spawn(async move {
+        // A spawn copies its future ten times, so this one is boxed.
+        tokio::spawn(Box::pin(async move {
             // A panic is final for the request: a retry in a new epoch would only panic again.
             let result = AssertUnwindSafe(self.handle_request(request, context))
                 .catch_unwind()
@@ -255,7 +265,7 @@ impl Dispatcher for Node {
             result
                 .unwrap_or_else(|_| Err(report_panic()))
                 .unwrap_or_else(Reply::Failed)
-        })
+        }))
     }
 
     fn answer_command(self: Arc<Self>, message: Message) -> BoxFuture<'static, Response> {

@@ -87,6 +87,8 @@ impl Process {
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<Option<T>> {
+        // Unboxed, the wrapper would be three times the size of `task`, and a spawn copies it ten times.
+        let task = Box::pin(task);
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task))
     }
 

@@ -153,10 +153,11 @@ impl Router {
         let mut unreached_owner = None;
         let start_call = |peer: NodeIdentity| {
             let (request, sent_at) = (request.clone(), Instant::now());
-            async move {
+            // `FuturesUnordered` would allocate its size twice, and copy it four times.
+            Box::pin(async move {
                 let result = self.call_candidate(&peer, request, sql).await;
                 (result, peer, sent_at)
-            }
+            })
         };
         let suspect_latest = |latest: Option<NodeIdentity>, candidate_count: usize| async move {
             match &latest {

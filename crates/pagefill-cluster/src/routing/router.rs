@@ -112,6 +112,19 @@ impl Router {
                 return Ok(body);
             }
         }
+        // Boxed, so that a read does not copy it.
+        Box::pin(self.route_pipeline(tenant, parsed, &pipeline, &sql)).await
+    }
+
+    /// Like `execute_parsed`, for a pipeline that only the owner may execute.
+    async fn route_pipeline(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        pipeline: &Pipeline,
+        sql: &TrackedSql<'_>,
+    ) -> Result<Bytes, RequestError> {
+        let (baton, grant, intent) = (pipeline.baton, pipeline.grant, parsed.workload.intent);
         // A baton is the client's word, so its epoch may cause a lookup but never a takeover.
         let stream_epoch = baton.stream.map(|(epoch, _)| epoch);
         if stream_epoch
@@ -131,7 +144,7 @@ impl Router {
             .map(|deadline| deadline + OWNER_REPLY_TIMEOUT);
         let result = run_until_deadline(
             deadline,
-            pin!(self.send_pipeline(tenant, &sql, &grantor, &pipeline, key)),
+            pin!(self.send_pipeline(tenant, sql, &grantor, pipeline, key)),
         )
         .await;
         let mut result = result.unwrap_or_else(|| match grantor.has_unanswered_attempt() {

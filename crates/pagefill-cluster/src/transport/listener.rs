@@ -105,8 +105,9 @@ impl TcpTransport {
         let _close_guard = closed.clone().drop_guard();
         let receive = |incoming| match incoming {
             Incoming::Message(call_id, message) => {
-                let (reply, replies) = (handler.answer_message(message), replies.clone());
-                let connection = closed.clone();
+                // Unboxed, the task would be six times its size, and a spawn copies that ten times.
+                let reply = Box::pin(handler.answer_message(message));
+                let (replies, connection) = (replies.clone(), closed.clone());
                 tokio::spawn(closed.child_token().run_until_cancelled_owned(async move {
                     match (replies.push_message(call_id, reply.await), framing) {
                         (Ok(()), _) => {}
