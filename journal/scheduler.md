@@ -35,8 +35,30 @@ On `ba42c1b` a saturated server refused nothing: its limits counted requests (1,
 - Neighbours beside point reads first took 4 to 5 ms at the median. That queue was in the benchmark's own runtime: with the busy clients on another, they took 1.0 to 1.5.
 - **Hedged reads are not the waste that was suspected.** At ten times the capacity, followers answered about 70 reads beside 2,300 accepted ones, and 16 of those came first. The cause of the low capacity estimate in [the main benchmark](main-benchmark.md) is still not known, so goodput is now relative to a run's peak.
 
+## Where a neighbour waits
+A trace of `sched_switch` on the owner's core showed three causes.
+
+1. **Beside long statements, only in the first 140 ms.** A tenant counts as long once three long runs have ended. Until then, a request that found no idle connection skipped the inline run, and got a thread without a core permit. Up to 20 threads were runnable, and the worker got 22% of the core. Such a request now waits for a core if its tenant already holds all it may. No test covers this, as a server takes its core count from the machine.
+2. **Beside writers, in the runtime's queue.** A batch of commits becomes durable at once, and its responses did not pass the scheduler. Each now takes a turn.
+3. **Beside writers, in the kernel's queue.** The worker waited 26% of the time, up to 8 ms at once, behind threads that compress pages. Linux ends a slice only at a timer tick, or when a thread's CPU clock is read.
+
+`saturation --tenants 30 --duration 3s`, one core for each server, one binary with switches, runs alternated and pooled. The load average was 100 to 190, which makes the idle p99 5 to 8 ms: **the ratios to idle would be higher on a quiet machine.** Median / p90 / p99 in ms.
+
+| Step | Beside writers | Beside long statements | Busy tenant's commits in each run |
+|---|---|---|---|
+| Before (idle: 1.2 / 2.7 / 6.2) | 2.7 / 8.2 / 25 | 1.4 / 3.8 / 17 | 4,556, 4,754, 5,511 |
+| Fixes 1 and 2, each of which acts on one column | 2.1 / 5.8 / 15 | 1.5 / 3.7 / 8.1 | 3,671, 3,956, 5,871 |
+| Not kept: and a read of the CPU clock for each compressed frame | 2.3 / 5.6 / 15 | 1.6 / 4.3 / 11 | 3,787, 4,150, 3,596 |
+| An earlier series: before | 2.8 / 9.4 / 31 | | 4,173, 5,479 |
+| Fix 2 | 2.4 / 6.6 / 18 | | 5,038, 3,990 |
+| Not kept: and that read for each frame and each turn | 2.2 / 5.5 / 13 | | 3,760, 3,717 |
+| Not kept: and slices of 300 µs for blocking threads | 2.0 / 4.3 / 9.6 | | 3,066, 3,111 |
+
+The last step nearly removes cause 3, but costs the writer a third of its commits. That cause needs every core to be busy, which one tenant's serialized writes achieve only on a small server.
+
 ## Not solved
-- On a quiet machine, goodput at ten times the capacity is 80 to 91% of the peak, and accepted requests take 89 to 141 ms at p99. Neighbours stay within twice their idle p99 beside point reads, but reach 2 to 4 times beside long statements and 6 to 10 times beside writes. None of these was profiled. Refusals and their forwarding probably take the missing CPU.
+- On a quiet machine, goodput at ten times the capacity was 80 to 91% of the peak, and accepted requests took 89 to 141 ms at p99. The worker, which refuses and forwards, takes 17% of a core there, against 6% at capacity. [Cheaper forwarding](read-cpu.md) has not been timed on a quiet machine; on the busy one, 17 runs gave 77 to 100%.
+- An accepted long statement waits for three others that are never refused, and for two that run. Its latency is therefore about five times its cost. The slow ones are spread over a run, and are not the initial burst.
 - A refusal of a point read costs much of what the read does, so goodput cannot hold at ten times the capacity for such requests unless clients back off.
 - A server that only routes has no queue of its own.
 - A scan that waits for the local disk keeps its core permit meanwhile.

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use pagefill_hrana::StreamRequest;
-use pagefill_runtime::inline::InlineAbort;
+use pagefill_runtime::{LimitScope, inline::InlineAbort};
 use pagefill_sql::{Intent, may_read_after_commit};
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
     execution::{
         Executor,
         job::{Job, Outcome},
-        scheduler::account::MAX_SHORT_RUN,
+        scheduler::{Resource, account::MAX_SHORT_RUN},
     },
     message::Pipeline,
     options::Mechanism,
@@ -62,6 +62,10 @@ impl Executor {
         }
         // Opening a connection reads the schema.
         let Some(mut connection) = job.replica.database.take_idle_connection() else {
+            // Until one of them ends, a burst of long statements would otherwise get a runnable thread each.
+            let core = (self.admission.scheduler)
+                .try_acquire(Resource::Core, account.create_core_demand());
+            job.is_long = matches!(core, Err(LimitScope::Tenant));
             return Ok(None);
         };
         connection.allow_inline_run(MAX_SHORT_RUN);

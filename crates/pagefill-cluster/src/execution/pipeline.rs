@@ -16,7 +16,7 @@ use crate::{
         Executor,
         job::{Job, Outcome},
         keys::RequestName,
-        scheduler::Permit,
+        scheduler::{Permit, Resource},
         streams::{StreamClient, TransactionStart, report_expired_stream},
     },
     message::{
@@ -311,7 +311,7 @@ impl Executor {
         let _transaction = (job.is_interactive())
             .then(|| owner.get_sessions().streams.track_running_transaction());
         self.admission.wait_for_turn(&mut job, arrived_at).await?;
-        let start_deadline = job.start_deadline;
+        let (start_deadline, is_urgent) = (job.start_deadline, job.is_urgent);
         // The stream is resumed first, so that this wait does not count as its idle time.
         owner.wait_for_abandoned_writes(&self.peers).await?;
         let (generation, may_write) = (replica.volume.get_generation(), job.may_write());
@@ -418,6 +418,13 @@ impl Executor {
             Ok(()) => {}
             Err(GateError::SteppedDown) => return Ok(has_committed.then_some(Reply::Interrupted)),
             Err(GateError::Failed(error)) => return Err(error.into()),
+        }
+        // Commits become durable in batches, whose responses would all be ahead of a neighbour's request.
+        // An open stream may hold the write lock, and does not wait.
+        if has_committed && outcome.stream.is_none() {
+            let demand = replica.get_account().create_response_demand(is_urgent);
+            let turn = (self.admission.scheduler).wait_for_permit(Resource::Turn, demand);
+            run_until_deadline(pipeline.grant.deadline, pin!(turn)).await;
         }
         // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
         let client = lease.map(|lease| StreamClient::new(lease, name.get_key()));

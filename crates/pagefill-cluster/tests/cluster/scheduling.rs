@@ -1,12 +1,21 @@
 //! Inline runs, deadlines, cancellation and CPU quotas.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use pagefill_cluster::{ErrorKind, Grant, Node, RequestError};
 use pagefill_format::TenantName;
 use pagefill_sql::Access;
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::{JoinSet, yield_now},
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     streams::Stream,
@@ -136,6 +145,29 @@ async fn write_that_waits_for_the_lock_is_known_to_have_failed_at_its_deadline()
     }
     holder.execute(&["COMMIT"]).await.unwrap();
     assert_row_count(&nodes[0], &tenant, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn responses_of_a_group_commit_are_spread_over_turns() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    let tenant = create_tenant(&nodes[0], "app").await;
+    let (response_count, mut writers) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    for _ in 0..64 {
+        let (node, tenant, response_count) =
+            (nodes[0].clone(), tenant.clone(), response_count.clone());
+        writers.spawn(async move {
+            let write = execute_sql(&node, &tenant, "INSERT INTO item VALUES (1)");
+            write.await.unwrap();
+            // Returns the number of responses that a neighbour's socket would now wait for.
+            let initial_count = response_count.fetch_add(1, Relaxed);
+            yield_now().await;
+            response_count.load(Relaxed) - initial_count
+        });
+    }
+    let max_burst_length = writers.join_all().await.into_iter().max().unwrap();
+    assert!(max_burst_length <= 12, "{max_burst_length} responses");
+    assert_row_count(&nodes[0], &tenant, 64).await;
 }
 
 async fn send_reads_until_refusal(nodes: &[Arc<Node>], tenant: &TenantName) -> RequestError {

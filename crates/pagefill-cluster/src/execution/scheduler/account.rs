@@ -129,6 +129,15 @@ impl Account {
         }
     }
 
+    /// Returns the demand for a turn in which a finished request sends its response.
+    pub fn create_response_demand(&self, is_urgent: bool) -> Demand {
+        Demand {
+            cost: READ_OVERHEAD,
+            is_urgent,
+            ..self.create_demand(READ_OVERHEAD.as_micros() as u64)
+        }
+    }
+
     pub fn create_core_demand(&self) -> Demand {
         Demand {
             cost: self.costs.lock().long_cost,
