@@ -37,6 +37,11 @@ A C client with 16 connections and a token read one `replicated` tenant of 7,000
 - **Rows.** For a large result, `serde`'s escaping and the size estimate each scanned every byte, and took 26% together. One vectorized scan now finds text that needs no escape. Other values still go through `serde`, and a test compares both encodings byte for byte.
 - **File reads.** SQLite checks 16 bytes of page 1 in each transaction, which read and verified that page. It also evicted the thread's only cached block of checksums. Those reads were about 5% of the profile, which is below this machine's noise.
 
+### Copies of futures
+A preloaded `memcpy` counted bytes by caller. A forwarded read copied 364 kB, and a local one 50 kB, with the server's background work. `run_until_cancelled_owned` triples a future, an `async` block that awaits one doubles it, and a spawn copies the result ten times. Boxing before those steps left 113 and 35 kB. The owner also decoded each small pipeline twice, to see whether it reads a spool.
+
+Over 60 alternated rounds of 2,500 reads without LTO, the median ratio of CPU time was 0.89 for a forwarded read and 1.01 for a local one. Two clusters of one binary differed by 2.5%. The router's write path was boxed afterwards, and was not timed.
+
 ## What remains
 
 The profile of a point read after `c03edcb`:
@@ -55,5 +60,7 @@ The profile of a point read after `c03edcb`:
 - **A binary framing, and caches of classified SQL.** JSON decoding is 2.2%, encoding 0.8%, the lexer under 1% and both token checks 0.8%. None pays.
 - **A multiplexed framing** would share socket writes. A forwarded read shows the gain: its owner, whose peer connection is multiplexed, spends 10% on writes, and 32 µs in all against 42 for a local read. It helps only a client process with many concurrent requests to one server, and was not built.
 - **Fat LTO with one codegen unit** had given about 10%. A build with it, beside one without, had not ended after eight minutes on 32 idle cores. Releases use thin LTO, whose gain has not been measured.
-- **The future of a peer request** is copied whenever its task is spawned, which was 10% of the owner's profile for a forwarded read.
+- **A cache of freed blocks before mimalloc** gained 5% for local and 6% for forwarded reads. mimalloc reuses a block only after the rest of its page, so 95% of `_mi_page_malloc_zero` is one cache miss. A last-in-first-out list for each size class and worker thread avoids that. It was not kept: it is 100 lines of unsafe code under every allocation.
+- **Clock reads** are 43 for a local read and 70 for a forwarded one, and 2.6% of the profile. No caller has more than 0.3%.
+- `codegen-units = 1` for single crates is untried.
 - The CPU of a failover read was not measured again.
