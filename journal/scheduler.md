@@ -39,7 +39,7 @@ On `ba42c1b` a saturated server refused nothing: its limits counted requests (1,
 A trace of `sched_switch` on the owner's core showed three causes.
 
 1. **Beside long statements, only in the first 140 ms.** A tenant counts as long once three long runs have ended. Until then, a request that found no idle connection skipped the inline run, and got a thread without a core permit. Up to 20 threads were runnable, and the worker got 22% of the core. Such a request now waits for a core if its tenant already holds all it may. No test covers this, as a server takes its core count from the machine.
-2. **Beside writers, in the runtime's queue.** A batch of commits becomes durable at once, and its responses did not pass the scheduler. Each now takes a turn.
+2. **Beside writers, in the runtime's queue.** A batch of commits becomes durable at once, and its responses did not pass the scheduler. Each now counts against its tenant's turn.
 3. **Beside writers, in the kernel's queue.** The worker waited 26% of the time, up to 8 ms at once, behind threads that compress pages. Linux ends a slice only at a timer tick, or when a thread's CPU clock is read.
 
 `saturation --tenants 30 --duration 3s`, one core for each server, one binary with switches, runs alternated and pooled. The load average was 100 to 190, which makes the idle p99 5 to 8 ms: **the ratios to idle would be higher on a quiet machine.** Median / p90 / p99 in ms.
@@ -53,11 +53,15 @@ A trace of `sched_switch` on the owner's core showed three causes.
 | Fix 2 | 2.4 / 6.6 / 18 | | 5,038, 3,990 |
 | Not kept: and that read for each frame and each turn | 2.2 / 5.5 / 13 | | 3,760, 3,717 |
 | Not kept: and slices of 300 µs for blocking threads | 2.0 / 4.3 / 9.6 | | 3,066, 3,111 |
+| A third series: before (idle: 1.1 / 3.0 / 7.2) | 2.6 / 8.0 / 23 | 1.5 / 3.9 / 11 | 5,786, 5,439 |
+| Kept: fixes 1 and 2, but a response waits only for its own tenant (idle: 1.1 / 1.9 / 5.5) | 2.2 / 6.4 / 18 | 1.5 / 3.6 / 8.6 | 4,004, 4,878 |
 
-The last step nearly removes cause 3, but costs the writer a third of its commits. That cause needs every core to be busy, which one tenant's serialized writes achieve only on a small server.
+Fix 2 costs the busy tenant about 12% of its commits on one core. While responses also waited for other tenants, it cost 5% of the commits of 60 tenants (`cpu --skip-reads`, three runs each). As kept, they make 547 to 637 for each core, against 574 to 616 without it.
+
+Slices of 300 µs nearly remove cause 3, but cost the writer a third of its commits. That cause needs every core to be busy, which one tenant's serialized writes achieve only on a small server.
 
 ## Not solved
-- On a quiet machine, goodput at ten times the capacity was 80 to 91% of the peak, and accepted requests took 89 to 141 ms at p99. The worker, which refuses and forwards, takes 17% of a core there, against 6% at capacity. [Cheaper forwarding](read-cpu.md) has not been timed on a quiet machine; on the busy one, 17 runs gave 77 to 100%.
+- On a quiet machine, goodput at ten times the capacity was 80 to 91% of the peak, and accepted requests took 89 to 141 ms at p99. The worker, which refuses and forwards, takes 17% of a core there, against 6% at capacity. [Cheaper forwarding](read-cpu.md) has not been timed on a quiet machine; on the busy one, 21 runs gave 76 to 100%.
 - An accepted long statement waits for three others that are never refused, and for two that run. Its latency is therefore about five times its cost. The slow ones are spread over a run, and are not the initial burst.
 - A refusal of a point read costs much of what the read does, so goodput cannot hold at ten times the capacity for such requests unless clients back off.
 - A server that only routes has no queue of its own.

@@ -5,6 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::Txid;
 use pagefill_hrana::StreamRequest;
+use pagefill_runtime::LimitScope;
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::MissStatistics;
 use pagefill_storage::run_blocking;
@@ -423,8 +424,12 @@ impl Executor {
         // An open stream may hold the write lock, and does not wait.
         if has_committed && outcome.stream.is_none() {
             let demand = replica.get_account().create_response_demand(is_urgent);
-            let turn = (self.admission.scheduler).wait_for_permit(Resource::Turn, demand);
-            run_until_deadline(pipeline.grant.deadline, pin!(turn)).await;
+            let scheduler = &self.admission.scheduler;
+            // Finished work does not wait for other tenants' backlog, only for its own tenant's.
+            if scheduler.try_acquire(Resource::Turn, demand).err() == Some(LimitScope::Tenant) {
+                let turn = pin!(scheduler.wait_for_permit(Resource::Turn, demand));
+                run_until_deadline(pipeline.grant.deadline, turn).await;
+            }
         }
         // Nobody gets the baton of a cancelled request, and its stream may hold the write lock.
         let client = lease.map(|lease| StreamClient::new(lease, name.get_key()));

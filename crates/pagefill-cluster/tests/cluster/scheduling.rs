@@ -166,7 +166,7 @@ async fn responses_of_a_group_commit_are_spread_over_turns() {
         });
     }
     let max_burst_length = writers.join_all().await.into_iter().max().unwrap();
-    assert!(max_burst_length <= 12, "{max_burst_length} responses");
+    assert!(max_burst_length <= 16, "{max_burst_length} responses");
     assert_row_count(&nodes[0], &tenant, 64).await;
 }
 
