@@ -278,7 +278,7 @@ class Cluster:
         return wait_until(get_group, f"the group of {tenant}")
 
     def set_store_faults(self, *faults: dict[str, Any]) -> None:
-        """Replace the faults of docs/stand-in-store.md. With none, end them."""
+        """Replace the faults of crates/pagefill-s3sim/README.md. With none, end them."""
         status, response = send_request("PUT", f"{STORE_URL}/_faults", list(faults))
         assert status < 300, response
 

@@ -3,7 +3,7 @@
 //! Any server accepts any request and routes it (`routing`) to the tenant's owner, or to a follower
 //! when the owner does not answer. The tenant's replica group (`replication`) and the bucket decide
 //! who may answer and commit, so failure detection (`peers`) and `failover` affect only speed.
-//! `docs/guarantees.md` states the protocol, and `docs/architecture.md` the order of the modules.
+//! The README of `pagefill-protocol` states the protocol, and that of this crate the order of the modules.
 
 mod admin;
 mod balancing;

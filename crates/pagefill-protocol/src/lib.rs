@@ -2,7 +2,7 @@
 //!
 //! [`Machine::step`] turns an [`Event`] into [`Action`]s. The server and the model checker run the
 //! same function. The machine decides what is safe; who takes over, and when, is the caller's choice.
-//! `docs/guarantees.md` states the rules, and each file names those that it keeps.
+//! The README states the rules, and each file names those that it keeps.
 //!
 //! The public modules are the machines of a server's majority lease, and those that decide whether a
 //! client's request takes effect.
