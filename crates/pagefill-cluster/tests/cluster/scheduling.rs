@@ -150,8 +150,11 @@ async fn write_that_waits_for_the_lock_is_known_to_have_failed_at_its_deadline()
 #[tokio::test(start_paused = true)]
 async fn responses_of_a_group_commit_are_spread_over_turns() {
     let directory = tempfile::tempdir().unwrap();
-    let (_network, nodes) = start_cluster(directory.path(), 1).await;
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
     let tenant = create_tenant(&nodes[0], "app").await;
+    // Commits accumulate during each PUT.
+    let put_latency = Duration::from_millis(50);
+    network.stores.lock()["0"].config_mut(|config| config.wait_put_per_call = put_latency);
     let (response_count, mut writers) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
     for _ in 0..64 {
         let (node, tenant, response_count) =
