@@ -158,6 +158,17 @@ An idle closure is a seal that names no owner, after which a successor fences no
 
 `requests/replay.rs` has one read-modify-write transaction, two copies of each request, one replay, another writer and two owners: 513,758 states, and six planted bugs. The owners run the product's `KeyTable`. The client's rules are copied by hand, as `Delivery` and `Session` are asynchronous, so a change to them does not reach the model. The simulation and the fault harness run those.
 
+## Entries without pages
+
+The settlement of a key is an entry with the txid of the one before it. The model had none, and so missed that a seal dropped them (0154cca7). A third of the walks now submit them. They are in no database. One counts as revealed by the rule of `wait_for_submission`: the machine lists it as durable, or a later txid is durable. It must then be in the log, once, or on all three disks. That a submitted one is ever reported durable is not checked.
+
+| Scenario, with two writes of either kind | `bucket` | `replicated` |
+|---|---|---|
+| The standby takes over | 176,310 | 1,650,218 |
+| The owner drops its peers | 45,096 | 294,471 |
+
+Those searches and 100,000 walks found no violation. The planted bug `DroppedPagelessEntry` is found by the search, and by walk 239.
+
 ## Not covered
 
 - The driver in `pagefill-cluster`, the write-ahead log's files, and gating by page. The model gates on

@@ -47,6 +47,7 @@ pub struct Bounds {
     /// The duration of each of `limits.waits`.
     pub(crate) wait_ms: u64,
     pub(crate) has_large_writes: bool,
+    pub(crate) has_pageless_writes: bool,
 }
 
 impl Bounds {
@@ -99,6 +100,7 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
             restarts: vec![Restart::PowerLoss, Restart::EmptyDisk, Restart::OldDisk],
             wait_ms: SHORT_WAIT_MS,
             has_large_writes: false,
+            has_pageless_writes: false,
         };
         let mut add = |name: &str, readers: &[usize], change: &dyn Fn(&mut Bounds)| {
             let mut bounds = Bounds {
@@ -157,6 +159,13 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
         });
         add("LEVEL-change-of-level", &[], &|bounds| {
             (bounds.sealers, bounds.seals) = (vec![0], vec![(Immediate, other_plan)]);
+        });
+        add("LEVEL-failover-pageless", &[], &|bounds| {
+            (bounds.limits.writes, bounds.has_pageless_writes) = (2, true);
+        });
+        add("LEVEL-change-of-group-pageless", &[], &|bounds| {
+            (bounds.sealers, bounds.seals) = (vec![0], vec![(Immediate, ALONE)]);
+            (bounds.limits.writes, bounds.has_pageless_writes) = (2, true);
         });
         add("LEVEL-change-of-group", &[1], &|bounds| {
             (bounds.sealers, bounds.seals) = (vec![0], vec![(Immediate, ALONE)]);

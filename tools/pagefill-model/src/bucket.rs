@@ -17,11 +17,13 @@ pub struct Write {
     pub id: WriteId,
     /// The last write of the state that it was executed on, or zero.
     pub parent_id: WriteId,
+    /// An entry without pages has the txid of the one before it, and is in no database.
+    pub has_pages: bool,
 }
 
 /// Appends the write of `entry` to `database`, whose state it must have been executed on.
 pub fn append_entry(database: &mut Vec<WriteId>, entry: &Entry<Write>) -> Result<(), Violation> {
-    let is_next = entry.txid.get() == database.len() as u64 + 1
+    let is_next = entry.txid.get() == database.len() as u64 + u64::from(entry.payload.has_pages)
         && entry.payload.parent_id == database.last().copied().unwrap_or(0);
     if !is_next {
         return Err(Violation::BrokenChain {
@@ -29,7 +31,7 @@ pub fn append_entry(database: &mut Vec<WriteId>, entry: &Entry<Write>) -> Result
             write_id: entry.payload.id,
         });
     }
-    database.push(entry.payload.id);
+    database.extend(entry.payload.has_pages.then_some(entry.payload.id));
     Ok(())
 }
 
@@ -52,12 +54,18 @@ pub struct Record {
 pub struct LogPrefix {
     pub head: Head,
     pub database: Vec<WriteId>,
+    /// Its entries without pages.
+    pub pageless_ids: BTreeSet<WriteId>,
 }
 
 impl LogPrefix {
     fn apply_record(&mut self, record: &Record) -> Result<(), Violation> {
         for entry in &record.entries {
             append_entry(&mut self.database, entry)?;
+            let write_id = entry.payload.id;
+            if !entry.payload.has_pages && !self.pageless_ids.insert(write_id) {
+                return Err(Violation::RepeatedEntry { write_id });
+            }
         }
         let head = &mut self.head;
         head.txid = Txid::new(self.database.len() as u64);
@@ -107,9 +115,13 @@ impl Default for Bucket {
             group: None,
             unfenced_groups: Vec::new(),
         };
-        let database = Vec::new();
+        let prefix = LogPrefix {
+            head,
+            database: Vec::new(),
+            pageless_ids: BTreeSet::new(),
+        };
         Self {
-            prefixes: vec![LogPrefix { head, database }.into()],
+            prefixes: vec![prefix.into()],
             later_records: BTreeMap::new(),
             revocations: BTreeSet::new(),
             suspensions: BTreeSet::new(),

@@ -131,6 +131,7 @@ impl World {
         self.run_until("every read is decided", PROGRESS_TIMEOUT, are_reads_decided)?;
         self.run_until("every write is shipped", SHIPPING_TIMEOUT, |world| {
             world.bucket.get_log().database == world.revealed
+                && world.revealed_pageless_ids.is_empty()
         })
     }
 }

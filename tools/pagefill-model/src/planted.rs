@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use pagefill_format::Txid;
-use pagefill_protocol::{Action, Event, Grant, Now, Reply, Request};
+use pagefill_protocol::{Action, Event, Grant, MemberId, Now, Reply, Request};
 
 use crate::{
     bucket::{Bucket, Write},
     server::Server,
+    task::{Task, Work},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ValueEnum)]
@@ -57,6 +58,8 @@ pub enum PlantedBug {
     UnfencedClosure,
     /// Rule 9: a seal that has lost its slot to a commit is repeated with that commit's entries
     RepeatedEntries,
+    /// Entries are carried over a seal by txid, which drops one without pages that follows the seal
+    DroppedPagelessEntry,
 }
 
 impl PlantedBug {
@@ -118,6 +121,28 @@ impl PlantedBug {
             ) => *reply = Some(Reply::LogMissing),
             (Self::IgnoredSyncError, Event::Persisted { is_durable, .. }) => *is_durable = true,
             _ => {}
+        }
+    }
+
+    /// `event` is for the machine of `member`, and `tasks` are in flight.
+    pub(crate) fn alter_submission(
+        self,
+        event: &mut Event<Write>,
+        member: MemberId,
+        tasks: &[Task],
+        bucket: &Bucket,
+    ) {
+        let (Self::DroppedPagelessEntry, Event::Submit(entry)) = (self, &*event) else {
+            return;
+        };
+        let is_seal_at_txid = |task: &Task| {
+            matches!(&task.work, Work::Put { record, .. }
+                if task.origin == member
+                    && record.seal.is_some()
+                    && entry.txid <= record.entries.last().map_or(bucket.get_log().head.txid, |last| last.txid))
+        };
+        if !entry.payload.has_pages && tasks.iter().any(is_seal_at_txid) {
+            *event = Event::Tick;
         }
     }
 

@@ -23,6 +23,8 @@ pub enum Violation {
     },
     #[error("lost write: {write_id} is revealed, and is neither in the bucket nor on three disks")]
     NotDurable { write_id: WriteId },
+    #[error("repeated write: the log has entry {write_id} twice")]
+    RepeatedEntry { write_id: WriteId },
     #[error("broken chain: write {write_id} was not executed on {database:?}")]
     BrokenChain {
         database: Vec<WriteId>,
@@ -67,11 +69,12 @@ impl World {
     /// Checks that every revealed write is durable at the level of the log's current epoch.
     pub(crate) fn check_durability(&mut self) -> Result<(), Violation> {
         let log = self.bucket.get_log();
+        (self.revealed_pageless_ids).retain(|write_id| !log.pageless_ids.contains(write_id));
         if let Some(epoch) = self.forfeited_epoch
             && log.head.position.epoch > epoch
         {
             self.forfeited_epoch = None;
-            if !log.database.starts_with(&self.revealed) {
+            if !log.database.starts_with(&self.revealed) || !self.revealed_pageless_ids.is_empty() {
                 self.has_forfeited_writes = true;
                 return Ok(());
             }
@@ -83,8 +86,9 @@ impl World {
                 (group.iter_members()).all(|member| self.has_synced(member, **write_id))
             })
         };
-        let unstored = &self.revealed[log.database.len()..];
-        match unstored.iter().find(|write_id| !is_durable(write_id)) {
+        let mut unstored =
+            (self.revealed[log.database.len()..].iter()).chain(&self.revealed_pageless_ids);
+        match unstored.find(|write_id| !is_durable(write_id)) {
             Some(&write_id) => Err(Violation::NotDurable { write_id }),
             None => Ok(()),
         }

@@ -46,6 +46,8 @@ pub struct Server {
     stored_count: usize,
     pub durable_txid: Txid,
     pub is_active: bool,
+    /// The txid of each entry without pages that it has submitted and not yet revealed.
+    pub pageless_submissions: BTreeMap<WriteId, Txid>,
     pub last_round: u64,
     /// For each undecided round of reads, how many writes had been revealed when it began.
     pub waiting_rounds: BTreeMap<u64, usize>,
@@ -72,6 +74,7 @@ impl Server {
             stored_count: 0,
             durable_txid: Txid::ZERO,
             is_active: false,
+            pageless_submissions: BTreeMap::new(),
             last_round: 0,
             waiting_rounds: BTreeMap::new(),
             open_calls: BTreeMap::new(),
@@ -103,6 +106,16 @@ impl Server {
                 log: log.to_vec(),
             }),
         }
+    }
+
+    /// Removes and returns the `pageless_submissions` that the machine reports durable, by the rule
+    /// of `wait_for_submission` in `pagefill-cluster`.
+    fn take_durable_submissions(&mut self) -> impl Iterator<Item = WriteId> {
+        let is_durable = |write_id: &WriteId, txid: &mut Txid| {
+            self.durable_txid > *txid
+                || (self.machine.iter_durable_entries()).any(|entry| entry.payload.id == *write_id)
+        };
+        (self.pageless_submissions.extract_if(.., is_durable)).map(|(write_id, _)| write_id)
     }
 
     fn get_seal(&self, nonce: u64) -> Result<(u64, Successor), Violation> {
@@ -143,6 +156,7 @@ impl World {
         };
         if let Some(bug) = self.planted_bug {
             bug.alter_input(&mut event, &mut now);
+            bug.alter_submission(&mut event, server.id, &self.tasks, &self.bucket);
         }
         if let Some(trace) = &mut self.trace {
             trace.push(format!("    {:?} at {time:?}: {event:?}", server.id));
@@ -160,7 +174,8 @@ impl World {
             }
             self.perform_action(host_index, action)?;
         }
-        let server = &self.servers[host_index];
+        let server = Arc::make_mut(&mut self.servers[host_index]);
+        (self.revealed_pageless_ids).extend(server.take_durable_submissions());
         let durable_count = server.volume.len().min(server.durable_txid.get() as usize);
         reveal_state(&mut self.revealed, &server.volume[..durable_count])
     }
@@ -260,17 +275,20 @@ impl Server {
             Action::ApplyHead => self.apply_log(log)?,
             Action::ApplyEntries(entries) => {
                 for entry in entries {
-                    let known_id = self.volume.get(entry.txid.get() as usize - 1);
+                    let get_known_id = || self.volume.get(entry.txid.get() as usize - 1);
                     if !entry.is_resident {
                         let message = format!("{:?} applies {entry:?}", self.id);
                         return Err(Violation::Contract(message));
-                    } else if known_id != Some(&entry.payload.id) {
+                    } else if entry.payload.has_pages && get_known_id() != Some(&entry.payload.id) {
                         append_entry(&mut self.volume, &entry)?;
                     }
                 }
             }
             Action::Activate { .. } => self.is_active = true,
-            Action::StepDown => self.is_active = false,
+            Action::StepDown => {
+                self.is_active = false;
+                self.pageless_submissions.clear();
+            }
             Action::SealEnded { nonce, .. } => _ = self.seals.remove(&nonce),
             Action::Durable(txid) => self.durable_txid = txid,
             Action::Confirmed { round } => {

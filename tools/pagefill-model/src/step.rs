@@ -50,6 +50,8 @@ pub enum Operation {
     Write {
         is_resident: bool,
     },
+    /// Submits an entry without pages, such as the settlement of an idempotency key.
+    WritePageless,
     Flush,
     Seal(SealMode, Plan),
     AcceptLoss,
@@ -152,6 +154,9 @@ impl World {
             add(Write { is_resident: true });
             if bounds.has_large_writes {
                 add(Write { is_resident: false });
+            }
+            if bounds.has_pageless_writes {
+                add(WritePageless);
             }
         }
         if is_open && is_sealer && !status.is_sealing && counts.seals < limits.seals {

@@ -162,6 +162,7 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         restarts,
         wait_ms: 0,
         has_large_writes: rng.u8(..4) == 0,
+        has_pageless_writes: rng.u8(..3) == 0,
     }
 }
 
@@ -280,6 +281,7 @@ impl Scheduler {
         match step {
             Step::Wait(_) => wait,
             Step::Host(_, Write { is_resident }) => write * if is_resident { 1.0 } else { 0.3 },
+            Step::Host(_, WritePageless) => write,
             Step::Host(_, Read) => read,
             Step::Host(_, Seal(..)) => seal,
             Step::Host(_, Restart(_)) => restart,
@@ -312,7 +314,10 @@ impl Scheduler {
             steps.retain(|step| match *step {
                 Step::Host(
                     host,
-                    Operation::ReadLog | Operation::ReadRecord | Operation::Write { .. },
+                    Operation::ReadLog
+                    | Operation::ReadRecord
+                    | Operation::Write { .. }
+                    | Operation::WritePageless,
                 ) => host == survivor || world.servers[host].record_count.is_none(),
                 Step::Run(TaskId { kind, .. }) => kind != TaskKind::Probe,
                 _ => true,

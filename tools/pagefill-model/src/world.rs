@@ -34,6 +34,8 @@ pub struct World {
     pub(crate) tasks: Vec<Task>,
     /// The newest state that a client may have seen.
     pub(crate) revealed: Vec<WriteId>,
+    /// The entries without pages that were reported durable, and are not yet in the log.
+    pub(crate) revealed_pageless_ids: BTreeSet<WriteId>,
     pub(crate) counts: Counts,
     /// An epoch whose tail may be lost: an operator accepted that, or too many of its disks are old.
     pub(crate) forfeited_epoch: Option<Epoch>,
@@ -57,6 +59,7 @@ impl World {
             bucket: Bucket::default(),
             tasks: Vec::new(),
             revealed: Vec::new(),
+            revealed_pageless_ids: BTreeSet::new(),
             counts: Counts::default(),
             forfeited_epoch: None,
             has_forfeited_writes: false,
@@ -415,17 +418,24 @@ impl World {
                     round: server.last_round,
                 }
             }
-            Operation::Write { is_resident } => {
+            Operation::Write { .. } | Operation::WritePageless => {
                 counts.writes += 1;
                 let payload = Write {
                     id: counts.writes,
                     parent_id: server.volume.last().copied().unwrap_or(0),
+                    has_pages: operation != Operation::WritePageless,
                 };
-                server.volume.push(payload.id);
+                server
+                    .volume
+                    .extend(payload.has_pages.then_some(payload.id));
+                let txid = Txid::new(server.volume.len() as u64);
+                if !payload.has_pages {
+                    server.pageless_submissions.insert(payload.id, txid);
+                }
                 Event::Submit(Entry {
-                    txid: Txid::new(server.volume.len() as u64),
+                    txid,
                     byte_count: ENTRY_BYTES,
-                    is_resident,
+                    is_resident: operation != Operation::Write { is_resident: false },
                     payload,
                 })
             }

@@ -26,6 +26,19 @@ fn search_finds_a_planted_bug() {
 }
 
 #[test]
+fn search_finds_an_entry_without_pages_that_a_seal_drops() {
+    let scenarios = list_scenarios();
+    let is_selected = |(name, _): &&(String, _)| name == "bucket-change-of-group-pageless";
+    let (_, bounds) = scenarios.iter().find(is_selected).unwrap();
+    let counterexample =
+        search_states(bounds, Some(PlantedBug::DroppedPagelessEntry), 1).unwrap_err();
+    assert!(
+        matches!(counterexample.violation, Violation::NotDurable { .. }),
+        "{counterexample:?}"
+    );
+}
+
+#[test]
 fn random_walks_have_no_violation() {
     if let Some((seed, counterexample)) = run_walks(0..5000, None) {
         panic!("seed {seed} failed:\n{counterexample:?}");
