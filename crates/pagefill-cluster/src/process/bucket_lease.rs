@@ -134,3 +134,18 @@ impl BucketLease {
         self.is_pinged_without_lease.store(false, Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A successor of any later release must overwrite the object that this release reads.
+    #[test]
+    fn token_keys_have_the_documented_format() {
+        assert_eq!(
+            format_token_key(0x0123_4567_89ab_cdef),
+            "leases-f/0123456789abcdef"
+        );
+        assert_eq!(format_token_key(0xa0), "leases-0/00000000000000a0");
+    }
+}

@@ -148,10 +148,7 @@ async fn lapsed_majority_leases_neither_move_nor_slow_a_healthy_group() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn suspended_members_regain_their_majority_leases() {
-    let cluster = Cluster::start(SERVER_COUNT, Durability::Bucket).await;
-    let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
+async fn list_token_keys(store: &Store) -> Vec<String> {
     let mut keys = Vec::new();
     for prefix_index in 0..16 {
         let entries = store
@@ -159,6 +156,30 @@ async fn suspended_members_regain_their_majority_leases() {
             .await;
         keys.extend(entries.unwrap().into_iter().map(|entry| entry.key));
     }
+    keys
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_has_16_bytes_and_is_empty_once_suspended() {
+    let cluster = Cluster::start(SERVER_COUNT, Durability::Bucket).await;
+    let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
+    let (members, router) = select_members(&cluster, [0, 1]).await;
+    cluster.crash_servers(&members);
+    cluster.insert_rows(router, 1).await;
+    let mut byte_counts = Vec::new();
+    for key in list_token_keys(&store).await {
+        let object = store.get(&key, Priority::Commit).await.unwrap().unwrap();
+        byte_counts.push(object.bytes.len());
+    }
+    byte_counts.sort_unstable();
+    assert_eq!(byte_counts, [0, 0, 16, 16, 16, 16]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspended_members_regain_their_majority_leases() {
+    let cluster = Cluster::start(SERVER_COUNT, Durability::Bucket).await;
+    let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
+    let keys = list_token_keys(&store).await;
     assert_eq!(keys.len(), SERVER_COUNT);
     for key in keys {
         store

@@ -11,15 +11,16 @@ use std::{
 
 use object_store::memory::InMemory;
 use pagefill_format::{
-    Durability, IdempotencyRecord, KeyId, KeyLookup, KeyOrigin, KeyOutcome, LogRecord, RequestId,
-    RequestKey, Seal, Successor, Txid,
+    Durability, IdempotencyRecord, KeyArchive, KeyId, KeyLookup, KeyOrigin, KeyOutcome, LogRecord,
+    RequestId, RequestKey, Seal, Successor, Txid,
     btree::{BtreePage, Column, iter_columns},
     compute_checksum,
+    envelope::Envelope,
 };
 use pagefill_storage::{
     CompactionGoal, RestoreTarget, SectionDownload, StorageError, TenantBucket,
-    collect_closed_tenant, create_empty_tenant, list_registered_tenants, raise_retention,
-    undelete_tenant,
+    collect_closed_tenant, create_empty_tenant, list_registered_tenants, purge_deleted_tenants,
+    raise_retention, undelete_tenant,
 };
 use pagefill_store::{Store, StoreClock};
 use tokio::sync::Semaphore;
@@ -292,14 +293,8 @@ async fn write_key_fixture() {
         if key.origin.is_some() {
             app.compact(CompactionGoal::Tail).await;
         }
-        let (position, LogRecord::Commit(mut commit)) = app.prepare_small_record().await else {
-            unreachable!()
-        };
-        commit.idempotency_records.push(key.create_record(&outcome));
-        assert!(
-            app.append_record((position, LogRecord::Commit(commit)))
-                .await
-        );
+        app.commit_idempotency_record(key.create_record(&outcome))
+            .await;
         if key.id.name == 1 {
             app.delete().await;
             app = import_tenant().await;
@@ -335,6 +330,61 @@ async fn keys_of_archives_and_records_are_found_in_a_later_tenant_of_a_name() {
             }
             lookup => panic!("{key:?}: {lookup:?}"),
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "writes tests/fixtures/$PAGEFILL_FIXTURE_NAME"]
+async fn write_purged_key_fixture() {
+    let directory = get_fixtures_directory().join(std::env::var("PAGEFILL_FIXTURE_NAME").unwrap());
+    fs::create_dir(&directory).expect("a fixture is never replaced");
+    let store = create_store_at_key_time();
+    let import_tenant = |name| Owner::import(&store, name, Pages::generate(PAGE_SIZE, 10), DAY);
+    let mut app = import_tenant("app").await;
+    for (key, outcome) in list_fixture_keys().take(2) {
+        app.commit_idempotency_record(key.create_record(&outcome))
+            .await;
+        // The purge rewrites this archive. The deletion writes that of the second key.
+        if key.id.name == 1 {
+            app.compact(CompactionGoal::Tail).await;
+        }
+    }
+    app.delete().await;
+    purge_deleted_tenants(&app.log.bucket).await.unwrap();
+    save_fixture(&directory, &[&import_tenant("other").await]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_a_purged_tenant_have_no_responses_and_are_obsolete_in_its_successor() {
+    let store = create_store_at_key_time();
+    load_objects(
+        &store,
+        &get_fixtures_directory().join("purged-keys-v1/bucket"),
+    )
+    .await;
+    let keys = Vec::from_iter(list_fixture_keys().take(2).map(|(key, _)| key));
+    let mut actual = Vec::new();
+    for object_key in list_keys(&store, "43/app/keys/").await {
+        let object = store.get(&object_key, PRIORITY).await.unwrap().unwrap();
+        let archived_keys = KeyArchive::decode(&object.bytes)
+            .unwrap()
+            .decode_keys()
+            .unwrap();
+        actual.extend(archived_keys.into_iter().map(|key| (key.id, key.response)));
+    }
+    assert_eq!(actual, [(keys[0].id, None), (keys[1].id, None)]);
+
+    create_empty_tenant(&store, &parse_name("app"))
+        .await
+        .unwrap();
+    let log = open_log(&store, "app").await.unwrap();
+    log.load_key_archives().await.unwrap();
+    let head = log.lock_head();
+    for key in keys {
+        assert_eq!(
+            head.keys.look_up_key(&key, &head.state),
+            KeyLookup::Obsolete
+        );
     }
 }
 

@@ -8,9 +8,9 @@ use object_store::{
     throttle::{ThrottleConfig, ThrottledStore},
 };
 use pagefill_format::{
-    Commit, LayerEncoder, LayerId, LayerKind, LogRecord, NodeIdentity, Ownership, PageNumber,
-    PageSize, PageSource, Position, Seal, Successor, TenantName, Txid, encode_resident_layer,
-    envelope::Envelope,
+    Commit, IdempotencyRecord, LayerEncoder, LayerId, LayerKind, LogRecord, NodeIdentity,
+    Ownership, PageNumber, PageSize, PageSource, Position, Seal, Successor, TenantName, Txid,
+    encode_resident_layer, envelope::Envelope,
 };
 use pagefill_storage::{
     BucketCopy, CompactionGoal, Compactor, Log, PreparedRestore, RestoreTarget, StorageError,
@@ -417,6 +417,18 @@ impl Owner {
     pub async fn commit(&mut self, write: &Write, txid_count: u64) {
         let record = self.prepare_record(write, txid_count).await;
         assert!(self.append_record(record).await);
+    }
+
+    /// Commits a small write with `record`.
+    pub async fn commit_idempotency_record(&mut self, record: IdempotencyRecord) {
+        let (position, LogRecord::Commit(mut commit)) = self.prepare_small_record().await else {
+            unreachable!()
+        };
+        commit.idempotency_records.push(record);
+        assert!(
+            self.append_record((position, LogRecord::Commit(commit)))
+                .await
+        );
     }
 
     pub async fn commit_small_writes(&mut self, commit_count: usize) {
