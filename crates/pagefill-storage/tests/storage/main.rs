@@ -4,6 +4,7 @@ mod copy;
 mod copy_faults;
 mod deletion;
 mod golden;
+mod idempotency;
 mod import;
 mod log;
 mod missing_evidence;

@@ -218,6 +218,55 @@ async fn idempotency_key_of_the_application_holds_across_proxies() {
     }
 }
 
+async fn restore_in_place(service: &Service) {
+    let admin = service.cluster.servers[0].admin();
+    let target = json!({"txid": admin.get_tenant(TENANT).await.unwrap().txid});
+    admin.post_action(TENANT, "restore", &target).await.unwrap();
+}
+
+#[tokio::test]
+async fn idempotency_key_of_the_application_has_an_unknown_outcome_after_a_restore_in_place() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, client) = start_proxy(&service).await;
+    let body =
+        json!({"requests": [{"type": "execute", "stmt": {"sql": INSERT}}, {"type": "close"}]});
+    let send_copy = async || {
+        let request =
+            build_http_client(TIMEOUT).post(format!("{}/t/{TENANT}/v3/pipeline", proxy.url));
+        let request = request.header("idempotency-key", "order-1").json(&body);
+        request.send().await.unwrap()
+    };
+    send_copy().await.error_for_status().unwrap();
+    restore_in_place(&service).await;
+    let error: serde_json::Value = send_copy().await.json().await.unwrap();
+    assert_eq!(error["code"], "OUTCOME_UNKNOWN", "{error}");
+    assert_eq!(count_rows(&client).await, 1);
+}
+
+#[tokio::test]
+async fn transaction_of_only_cursors_is_not_replayed_after_a_restore_in_place() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, client) = start_proxy(&service).await;
+    let send_request = async |endpoint: &str, body: serde_json::Value| {
+        let url = format!("{}/t/{TENANT}/v3/{endpoint}", proxy.url);
+        let response = build_http_client(TIMEOUT)
+            .post(url)
+            .json(&body)
+            .send()
+            .await;
+        let text = response.unwrap().text().await.unwrap();
+        serde_json::from_str::<serde_json::Value>(text.lines().next().unwrap()).unwrap()
+    };
+    let steps = ["BEGIN", "SELECT count(*) FROM t"].map(|sql| json!({"stmt": {"sql": sql}}));
+    let header = send_request("cursor", json!({"batch": {"steps": steps}})).await;
+    assert!(header["baton"].is_string(), "{header}");
+    restore_in_place(&service).await;
+    let body = json!({"baton": header["baton"], "requests": [{"type": "execute", "stmt": {"sql": INSERT}}]});
+    let response = send_request("pipeline", body).await;
+    assert_eq!(response["code"], "STREAM_EXPIRED", "{response}");
+    assert_eq!(count_rows(&client).await, 0);
+}
+
 #[tokio::test]
 async fn idempotency_key_is_refused_on_a_stream_with_state() {
     let service = Service::start(1, &[]).await;

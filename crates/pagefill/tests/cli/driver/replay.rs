@@ -1,6 +1,6 @@
 //! Requests that are repeated under their keys, and transactions that continue on another server.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefill_client::{Connection, ErrorKind};
 
@@ -203,6 +203,33 @@ async fn read_of_another_client_settles_an_unknown_outcome() {
     assert_eq!(
         query_value::<i64>(&mut service.connect(), COUNT_ROWS).await,
         0
+    );
+}
+
+#[tokio::test]
+async fn unknown_outcome_is_reported_no_sooner_than_2_s_after_the_deadline() {
+    const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+    let service = Service::start(1, &[]).await;
+    let proxy = Proxy::start(service.cluster.servers[0].url()).await;
+    let config = proxy.create_config(TENANT).with_timeout(REQUEST_TIMEOUT);
+    let mut connection = service.client.connect(&config);
+    proxy.lock_state().forwards_keys = true;
+    let create_fault = |symptom| Fault {
+        is_forwarded: false,
+        symptom,
+    };
+    proxy.inject_fault(create_fault(Symptom::Silence), usize::MAX);
+    let started_at = Instant::now();
+    let write = connection.execute(INSERT, ());
+    tokio::pin!(write);
+    assert!(proxy.cancel_if_silent(&mut write).await.is_none());
+    // The settlement fails at once, while the first copy can still commit.
+    proxy.inject_fault(create_fault(Symptom::Status(403)), usize::MAX);
+    assert_eq!(write.await.unwrap_err().code(), "OUTCOME_UNKNOWN");
+    let duration = started_at.elapsed();
+    assert!(
+        duration >= REQUEST_TIMEOUT + Duration::from_secs(2),
+        "{duration:?}"
     );
 }
 
