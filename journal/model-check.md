@@ -167,7 +167,7 @@ The settlement of a key is an entry with the txid of the one before it. The mode
 | The standby takes over | 176,310 | 1,650,218 |
 | The owner drops its peers | 45,096 | 294,471 |
 
-Those searches and 100,000 walks found no violation. The planted bug `DroppedPagelessEntry` is found by the search, and by walk 239.
+Those searches and 100,000 walks found no violation. The planted bug `DroppedPagelessEntry` is found by the search, and by walk 239. With 0154cca7 reverted in the source, walk 51 and the search in which the owner drops its peers fail. The takeover search passes with its two writes.
 
 ## Not covered
 
