@@ -115,7 +115,7 @@ search finished, so only the walks cover it.
 
 ### Planted bugs
 
-Walks until the first violation, in five runs from different seeds. The tests require each.
+Walks until the first violation, in five runs from different seeds. The tests require each. `planted.rs` has the current rule numbers.
 
 | Rule | Bug | Least | Most |
 |---|---|---|---|

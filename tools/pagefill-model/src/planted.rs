@@ -1,4 +1,5 @@
-//! One or more bugs for each safety rule of `docs/guarantees.md`, to show that the check finds them.
+//! One or more bugs for each safety rule of `crates/pagefill-protocol/README.md`, to show that the
+//! check finds them. Numbers refer to its section "Groups".
 //!
 //! Each alters what a machine is told or what it is seen to do, so the product has no switch for it.
 
@@ -16,9 +17,9 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ValueEnum)]
 pub enum PlantedBug {
-    /// Rule 1: a new owner does not fence the groups before its own
+    /// Rule 4: a new owner does not fence the groups before its own
     UnfencedOldGroup,
-    /// Rule 2: a member votes after its bucket lease has ended
+    /// Rule 3: a member votes after its bucket lease has ended
     VoteWithoutLease,
     /// Rule 3: two members confirm a read after their majority leases have ended
     VoteWithoutMajorityLease,
@@ -34,11 +35,11 @@ pub enum PlantedBug {
     SuspendedEarlierRelease,
     /// Rule 2: an owner ships an entry that no peer has
     UnannouncedCommit,
-    /// Rule 3: a promise does not report the last grant
+    /// Rule 4: a promise does not report the last grant
     UnreportedGrant,
-    /// Rule 4: a restarted process votes in its old epoch
+    /// Rule 1: a restarted process votes in its old epoch
     RestartKeepsVote,
-    /// Rule 4: an empty disk counts as an empty log
+    /// Rule 7: an empty disk counts as an empty log
     EmptyDiskSuppliesLog,
     /// Rule 7: a silent member counts as one that has restarted without its log
     SilenceAnswers,
@@ -48,17 +49,17 @@ pub enum PlantedBug {
     RevealInDoubt,
     /// Rule 6: an entry counts as persisted although its sync failed
     IgnoredSyncError,
-    /// Rule 7: a peer reads its stored state, without the announced entries
+    /// Rule 6: a peer reads its stored state, without the announced entries
     ReadWithoutAnnounced,
-    /// Rule 8: the seal of a replicated epoch leaves out its tail
+    /// Rule 7: the seal of a replicated epoch leaves out its tail
     SealWithoutTail,
-    /// Rule 8: a free slot confirms an outsider's read in a replicated epoch
+    /// Reads: a free slot confirms an outsider's read in a replicated epoch
     TrustFreeSlot,
     /// Rule 8: the owner of an idle tenant releases it before its group is fenced
     UnfencedClosure,
-    /// Rule 9: a seal that has lost its slot to a commit is repeated with that commit's entries
+    /// Rule 7: a seal that has lost its slot to a commit is repeated with that commit's entries
     RepeatedEntries,
-    /// Entries are carried over a seal by txid, which drops one without pages that follows the seal
+    /// Keys: entries are carried over a seal by txid, which drops one without pages
     DroppedPagelessEntry,
 }
 
