@@ -57,3 +57,7 @@ Through HAProxy:
 | Freezes | 1.2 s | 0 |
 
 These are the worst of five runs with eight writers and three servers on one busy machine, as in `tests/clients/test_haproxy.py`.
+
+## Copies that fail together
+
+`replicated_history_has_no_unknown_outcome` once saw a read fail with `UNAVAILABLE` after 160 ms, when the client's links were reset. By reading, the read had been hedged to every server, and the client then gave up at the first reset because no server was untried. Resets of three open copies could also use up its three attempts. Copies that are open together now count as one failure, and the first failure is always followed by another copy. `tests/lost_copies.rs` reproduces that error without the change.

@@ -29,7 +29,7 @@ use crate::codec::{Failure, Remedy, Reply};
 use crate::request::{Request, RequestKind};
 
 /// A tenant that is unavailable is so through every server, and each one may wait before it says so.
-/// Only a commit whose outcome is unknown is sent again after this many failed copies.
+/// Only a commit whose outcome is unknown is sent again after this many failures in turn.
 const MAX_FAILURE_COUNT: u32 = 3;
 const MAX_REMEDY_COUNT: u32 = 8;
 const MAX_OPEN_COPY_COUNT: usize = 8;
@@ -45,6 +45,13 @@ enum Trigger {
     /// The failure of a server, which counts only after a delay.
     FailureOf(Arc<Server>, Duration),
     Never,
+}
+
+/// The state of a delivery when it sent a copy.
+#[derive(Clone, Copy)]
+struct SentCopy {
+    attempt: Attempt,
+    failure_count: u32,
 }
 
 enum Step {
@@ -230,7 +237,7 @@ impl<'a> Delivery<'a> {
         loop {
             let step = tokio::select! {
                 biased;
-                Some((result, server, attempt)) = copies.next() => self.handle_result(result, &server, attempt),
+                Some((result, server, sent)) = copies.next() => self.handle_result(result, &server, sent),
                 connected = &mut next_socket => match connected {
                     Ok(connected) => {
                         let (server, attempt) = (connected.0.server.clone(), self.next_attempt);
@@ -239,7 +246,8 @@ impl<'a> Delivery<'a> {
                         let http_request = router.build_http_request(&connected.0, content, key, self.deadline);
                         let response = router.exchange(connected, http_request, request, key.is_some());
                         let step = self.record_copy(&server);
-                        copies.push(response.map(move |result| (result, server, attempt)));
+                        let sent = SentCopy { attempt, failure_count: self.failure_count };
+                        copies.push(response.map(move |result| (result, server, sent)));
                         step
                     }
                     Err(error) => self.end_round(error),
@@ -337,12 +345,12 @@ impl<'a> Delivery<'a> {
         &mut self,
         result: Result<Reply, Failure>,
         server: &Arc<Server>,
-        attempt: Attempt,
+        sent: SentCopy,
     ) -> Step {
         let is_latest =
             (self.tried_servers.last()).is_some_and(|latest| Arc::ptr_eq(latest, server));
         self.open_servers.retain(|open| !Arc::ptr_eq(open, server));
-        let needs_confirmation = attempt == Attempt::First
+        let needs_confirmation = sent.attempt == Attempt::First
             && self.has_sent_repeat
             && self.safety.may_commit
             && !self.safety.is_in_transaction;
@@ -367,7 +375,7 @@ impl<'a> Delivery<'a> {
         self.renew_unused_key();
         let step = match failure.remedy {
             Some(remedy) => self.apply_remedy(remedy),
-            None if failure.is_server_fault() => self.retry_after_fault(),
+            None if failure.is_server_fault() => self.retry_after_fault(sent),
             None => None,
         };
         match step {
@@ -388,8 +396,9 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    fn retry_after_fault(&mut self) -> Option<Step> {
-        self.failure_count += 1;
+    fn retry_after_fault(&mut self, sent: SentCopy) -> Option<Step> {
+        // Copies that were open together count as one failure, since one fault can end them all.
+        self.failure_count = self.failure_count.max(sent.failure_count + 1);
         let Safety {
             may_commit,
             is_in_transaction,
@@ -399,8 +408,9 @@ impl<'a> Delivery<'a> {
             self.key.is_some() || !may_commit || is_in_transaction || self.is_known_not_run();
         let has_untried_server = self.router.select_target(&self.tried_servers).is_some();
         // With one URL, a lost response is worth a second copy: a load balancer sends it elsewhere.
+        let may_repeat_server = self.round_count == 0 || self.failure_count == 1;
         let has_attempt = self.failure_count < MAX_FAILURE_COUNT
-            && (has_untried_server || (self.may_have_run && self.round_count == 0));
+            && (has_untried_server || (self.may_have_run && may_repeat_server));
         let is_due = is_safe && has_attempt || self.is_commit_in_doubt();
         is_due.then(|| match has_untried_server {
             true => Step::Send(Trigger::Delay(Duration::ZERO)),
