@@ -47,6 +47,15 @@ Four changes were tried at once. Each was on in half of the 16 servers, and the 
 
 The last row shows the noise of the counts. The other three were throwaway edits.
 
+## At full size and load
+[The manual](../docs/performance.md#losing-a-rack) has the final comparison, with tenants of up to 30 GB, 4,200 requests a second and five losses. It is much worse than the runs above: 74% within 200 ms, against 90 and 96% for the same sizes at 2,178 a second and four losses. Those final runs have no timelines, so these points are open:
+
+- The changes above were tuned at 30% CPU. At 44%, a write's median rose from about 170 to 231 ms.
+- Crashes have the longer tail there, about 590 against 360 ms. But the list of faults alternates from a crash, so crashes and the late, larger losses were not separated.
+- 15% of the lost tenants' reads failed in the second and third seconds, against 1.6% on `e4f45971`. The errors were not read. `500a2ffb` refuses cold requests behind a backlog, and is the first suspect.
+- Some lost tenants' standbys reported no bytes, which never happened on `e4f45971`.
+- The calibration to 50% CPU chose 2,178 a second, which used 30%. It probably counts the standbys' loading, so the comparison has a fixed rate.
+
 ## Limits
 - A write whose tenant has another in flight takes three round trips: the other one's seal leaves first, and a new epoch's first PUT follows the seal.
 - On one machine all servers share a host, so the rule that gives up a rack after 30 ms never applies. The benchmark was left so.
