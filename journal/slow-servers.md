@@ -35,4 +35,4 @@ A disk whose writes alone were slow was not detected. The probe now also overwri
 - The other servers' syncs must take under 40 ms, but only for this kind of slowness. Otherwise a noisy shared disk would stop the shedding of a server without CPU.
 
 
-At first, one slow sync in 30 s kept a shedding server in that state. After a stall of 3 s on a shared disk, one of three servers then stayed out for 62 s, and every group lacked its witness. Only six in a row now delay the recovery.
+At first, one slow sync or late wakeup in 30 s kept a shedding server in that state. After a stall of 3 s on a shared disk, one of three servers then stayed out for 62 s, and every group lacked its witness. I first blamed the syncs alone, and the same fault test failed again after that change. Only six slow samples in a row, of either kind, now delay the recovery.

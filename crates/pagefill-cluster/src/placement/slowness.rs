@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// A server is slow once this many samples in a row are.
 const SLOW_SAMPLE_COUNT: usize = 6;
-/// It has recovered once this many in a row are not.
+/// It has recovered once this many have followed the last such run.
 const RECOVERY_SAMPLE_COUNT: usize = 120;
 const MAX_WAKEUP_DELAY: Duration = Duration::from_millis(25);
 const MAX_READ_DURATION: Duration = Duration::from_millis(100);
@@ -75,8 +75,9 @@ pub struct SpeedHistory(VecDeque<SpeedSample>);
 
 impl SpeedHistory {
     pub fn record_sample(&mut self, sample: SpeedSample) {
-        self.0.truncate(RECOVERY_SAMPLE_COUNT - 1);
         self.0.push_front(sample);
+        self.0
+            .truncate(RECOVERY_SAMPLE_COUNT + SLOW_SAMPLE_COUNT - 1);
     }
 
     pub fn get_last_sample(&self) -> Option<SpeedSample> {
@@ -97,8 +98,8 @@ impl SpeedHistory {
 
     /// A server that `was_slow` stays so for long, so that its tenants do not move back and forth.
     pub fn find_slowness(&self, was_slow: bool) -> Option<Slowness> {
-        // Returns whether `count` samples in a row pass `test`, within the period that matters.
-        let has_run = |test: fn(&SpeedSample) -> bool, count: usize| {
+        // A healthy server has single slow samples too, so those do not delay a recovery.
+        let is_lasting = |test: fn(&SpeedSample) -> bool| {
             let period = if was_slow {
                 usize::MAX
             } else {
@@ -107,19 +108,14 @@ impl SpeedHistory {
             let mut run_length = 0;
             self.0.iter().take(period).any(|sample| {
                 run_length = if test(sample) { run_length + 1 } else { 0 };
-                run_length == count
+                run_length == SLOW_SAMPLE_COUNT
             })
         };
-        if has_run(
-            SpeedSample::is_slow,
-            if was_slow { 1 } else { SLOW_SAMPLE_COUNT },
-        ) {
+        if is_lasting(SpeedSample::is_slow) {
             return Some(Slowness::CpuOrReads);
         }
-        // A healthy disk has single slow syncs too, so those do not delay a recovery.
         let written_bytes: u64 = self.0.iter().map(|sample| sample.written_bytes).sum();
-        (has_run(SpeedSample::has_slow_write, SLOW_SAMPLE_COUNT)
-            && written_bytes < MAX_STARVED_WRITTEN_BYTES)
+        (is_lasting(SpeedSample::has_slow_write) && written_bytes < MAX_STARVED_WRITTEN_BYTES)
             .then_some(Slowness::Writes)
     }
 }
@@ -191,12 +187,13 @@ mod tests {
     }
 
     #[test]
-    fn single_slow_syncs_do_not_delay_a_recovery() {
+    fn single_slow_samples_do_not_delay_a_recovery() {
         let mut history = SpeedHistory::default();
         for index in 0..SLOW_SAMPLE_COUNT + RECOVERY_SAMPLE_COUNT {
             let is_slow = index < SLOW_SAMPLE_COUNT || index % 20 == 0;
             history.record_sample(SpeedSample {
                 write_duration: Duration::from_millis(if is_slow { 300 } else { 1 }),
+                wakeup_delay: Duration::from_millis(if index % 20 == 10 { 60 } else { 0 }),
                 ..SpeedSample::default()
             });
             if (SLOW_SAMPLE_COUNT..RECOVERY_SAMPLE_COUNT).contains(&index) {
