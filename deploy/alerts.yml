@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md explains the metrics.
+# Prometheus alert rules. journal/diagnostics.md explains further metrics.
 groups:
   - name: pagefill
     rules:

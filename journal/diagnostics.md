@@ -1,8 +1,10 @@
 # Diagnostics
 
-[Operations](../docs/operations.md#monitoring) lists the metrics that need an alert. The details here help to find a cause.
+[`deploy/alerts.yml`](../deploy/alerts.yml) has the metrics that need an alert. The details here help to find a cause.
 
 ## Metrics
+
+Only `refused_client_requests_total` has a series for each tenant.
 
 | Metric, after `pagefill_` | Meaning or warning sign |
 |---|---|
@@ -22,7 +24,7 @@
 
 ## Logs
 
-`pagefill_sqlite=trace,pagefill_store::request=trace` logs each pass of run-ahead and each call to the store. `pagefill_cluster::shipping=debug` logs each log record's size and the time that the store took.
+A slow request is logged at most once in 5 s for each tenant. `--log info,pagefill_cluster::request_log=debug` logs every request. `pagefill_sqlite=trace,pagefill_store::request=trace` logs each pass of run-ahead and each call to the store. `pagefill_cluster::shipping=debug` logs each log record's size and the time that the store took.
 
 ```
 slow request tenant=acme role="follower" total_ms=125.9 before_sql_ms=66.7 sql_ms=1.5 run_ahead_ms=0.1 page_wait_count=1 page_wait_ms=57.7 gate_ms=0.0
@@ -43,4 +45,7 @@ slow request tenant=acme role="follower" total_ms=125.9 before_sql_ms=66.7 sql_m
 - Of the requests that run SQL at once, 96 of a tenant and 576 on a server may block on a missing page. Requests for which run-ahead predicts no miss have 16 and 96 more.
 - A witness takes over a `replicated` tenant without waiting for a request.
 - With a standby cache of 0%, a miss reads about 1 MB. From 1 to 99%, the cache takes only small tables and indexes, and what the tenant has read.
+- Temporary files take 0.1% of their size in memory. A restore in place, fork or undeletion uses `TMPDIR` to replay over 16 MiB of commits.
+- Each server sends 7 reads and 0.7 listings a second for its leases, and up to 2 HEAD requests for its idle connections.
+- Measured on `0fdca77` or earlier, and not since: a first answer that needed missing pages sent about 9 reads within 300 ms, and a failover read about 50 kB for each tenant at once. A fill transferred about half of the database's size, in about 16 reads a second for each MB/s with 10 to 20 servers, and 37 with hundreds. Recovery from overload was [tested](hot-key-figures.md#repeated-losses-on-one-machine) only down to a bucket-wide limit of about two reads a second for each tenant.
 - The sizing rules assume about 12 ms of CPU over all servers for a first answer, and fills at 80 to 90% of the spare bandwidth. A server in a cluster of 600 needs about 2,900 file descriptors.

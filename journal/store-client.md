@@ -154,7 +154,7 @@ The startup tests send about 40 requests under `probes/`. Of 16 concurrent write
 
 The store's addresses are cached for 5 s, and stay in use while a new lookup is slow or fails. A step of over a second in the `Date` header counts once 8 replies in a row agree on it. The machine's role is refreshed in the background, and requests keep using the current credential while its service is slow or throttled.
 
-A server has at most 2,144 calls in flight, besides their hedges. It keeps 32 idle connections, and closes any others after 2 to 4 s. Each of its two [leases](../docs/guarantees.md#protocol) has a connection of its own, which stays open when the store accepts no new ones.
+A server has at most 2,144 calls in flight, besides their hedges. It keeps 32 idle connections, and closes any others after 2 to 4 s. Each of its two [leases](../crates/pagefill-protocol/README.md#groups) has a connection of its own, which stays open when the store accepts no new ones.
 
 Each server keeps 8 connections in use, so that a failover's first reads need no handshake. It measures whether the store closes a connection within 30 idle seconds. If so, as on S3, that costs 2 HEAD requests a second; otherwise 0.3.
 

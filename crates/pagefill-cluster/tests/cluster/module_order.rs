@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-/// A module imports only those before it, by their own paths. `docs/architecture.md` has the same order.
+/// A module imports only those before it, by their own paths. The crate's README has the same order.
 const MODULES: &str =
     "transport version error placement options message extensions process membership
     peers keys routing replication registration request_log execution maintenance balancing failover

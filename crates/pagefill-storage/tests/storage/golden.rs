@@ -1,5 +1,5 @@
 //! Every bucket in `tests/fixtures/` was written by some release, and must open in all later ones.
-//! `docs/format.md` says how to add one. An existing fixture is never changed or regenerated.
+//! The crate's README says how to add one. An existing fixture is never changed or regenerated.
 
 use std::{
     collections::BTreeSet,
