@@ -1,6 +1,7 @@
 //! Concurrency primitives that know nothing of databases or clusters.
 
 mod byte_budget;
+mod cpu_pressure;
 mod delay_control;
 mod fair_queue;
 pub mod inline;
@@ -10,6 +11,7 @@ mod short_slice;
 mod single_flight;
 
 pub use byte_budget::{BudgetScope, ByteBudget, Reservation};
+pub use cpu_pressure::CpuPressure;
 pub use delay_control::DelayControl;
 pub use fair_queue::{Capacity, Demand, FairQueue, LimitScope, TenantId};
 pub use next_flight::{Flight, NextFlight};

@@ -6,6 +6,7 @@ use std::{
 };
 
 use object_store::path::Path;
+use pagefill_runtime::CpuPressure;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -45,6 +46,8 @@ pub(crate) struct Client {
     pub last_upload: Mutex<Option<UploadSample>>,
     /// Shared with isolated clients.
     pub reachability: Arc<Mutex<Reachability>>,
+    /// Shared with isolated clients.
+    pub cpu_pressure: Arc<CpuPressure>,
     /// Whether a call outlasts its timeout while the store is slow.
     pub waits_for_slow_store: AtomicBool,
     pub is_isolated: bool,
@@ -67,6 +70,7 @@ impl Client {
             )),
             last_upload: Mutex::new(None),
             reachability: Arc::new(Mutex::new(Reachability::new())),
+            cpu_pressure: Arc::default(),
             waits_for_slow_store: false.into(),
             is_isolated: false,
             tuning,
@@ -83,6 +87,7 @@ impl Client {
             self.tuning.clone(),
         );
         (client.reachability, client.is_isolated) = (self.reachability.clone(), true);
+        client.cpu_pressure = self.cpu_pressure.clone();
         Ok(client)
     }
 

@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc, time::SystemTime};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesOrdered};
 use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
+use pagefill_runtime::CpuPressure;
 
 use crate::{
     Priority, StoreClock, StoreError, StoreOptions, Tuning,
@@ -114,6 +115,11 @@ impl Store {
     /// Returns the configured endpoint, bucket and key prefix. It is empty unless `connect` made the handle.
     pub fn get_location(&self) -> &str {
         &self.location
+    }
+
+    /// Returns the CPU pressure of the server that has this handle.
+    pub fn get_cpu_pressure(&self) -> &Arc<CpuPressure> {
+        &self.client.cpu_pressure
     }
 
     /// Returns a handle with its own connections, queues and budgets, which no load on this one delays.

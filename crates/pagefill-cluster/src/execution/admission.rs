@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::OptionFuture};
-use pagefill_runtime::{Demand, LimitScope};
+use pagefill_runtime::{CpuPressure, Demand, LimitScope};
 use pagefill_sqlite::Workload;
 use tokio::time::{Instant, sleep};
 
@@ -98,8 +98,13 @@ impl Admission {
     }
 
     /// Runs the scheduler's tasks. It never returns.
-    pub async fn run_scheduler(self: Arc<Self>) {
-        tokio::join!(biased; self.scheduler.clone().run_turns(), self.scheduler.clone().run_core_expiry());
+    pub async fn run_scheduler(self: Arc<Self>, pressure: Arc<CpuPressure>) {
+        tokio::join!(
+            biased;
+            self.scheduler.clone().run_turns(),
+            self.scheduler.clone().run_core_expiry(),
+            self.scheduler.run_pressure_sampling(&pressure),
+        );
     }
 
     /// Returns false if no queue can refuse a request now.

@@ -182,7 +182,8 @@ impl Node {
         process.spawn(self.collector.clone().run_sweeps());
         process.spawn(self.collector.clone().run_closed_tenant_collection());
         process.spawn(self.settings.clone().run_settings_refresh());
-        process.spawn(self.executor.admission.clone().run_scheduler());
+        let pressure = process.store.get_cpu_pressure().clone();
+        process.spawn(self.executor.admission.clone().run_scheduler(pressure));
         process.spawn(self.meter.clone().run_metering());
         process.spawn(self.registration.clone().run_key_checks());
     }

@@ -16,7 +16,9 @@ use std::{
 };
 
 use pagefill_format::CpuQuota;
-use pagefill_runtime::{Capacity, DelayControl, Demand, FairQueue, LimitScope, TenantId};
+use pagefill_runtime::{
+    Capacity, CpuPressure, DelayControl, Demand, FairQueue, LimitScope, TenantId,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     runtime::Handle,
@@ -38,6 +40,11 @@ const MAX_TURN_DELAY: Duration = Duration::from_millis(750);
 const CORE_LEASE_DURATION: Duration = Duration::from_millis(100);
 /// A tenant that fills a queue gets its refusals this late, which paces clients that retry at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(8);
+const PRESSURE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// A timer is up to this late on an idle server, as the runtime rounds it up twice.
+const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
+/// The CPU pressure is sampled for this long after a request, so an idle server has no wakeups.
+const PRESSURE_SAMPLE_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
@@ -211,6 +218,8 @@ struct Lane {
     /// The units that have been held since before this period.
     old_unit_count: u64,
     last_arrival: Instant,
+    /// The longest wait that has ended since the last sample of the CPU pressure.
+    longest_delay: Duration,
 }
 
 impl Lane {
@@ -240,6 +249,7 @@ pub(crate) struct Scheduler {
     long_queues: [AtomicBool; Resource::ALL.len()],
     turn_awaited: Notify,
     core_awaited: Notify,
+    idle_period_ended: Notify,
 }
 
 impl Scheduler {
@@ -269,6 +279,7 @@ impl Scheduler {
                 period: 0,
                 old_unit_count: 0,
                 last_arrival: Instant::now(),
+                longest_delay: Duration::ZERO,
             }
         };
         Arc::new(Self {
@@ -276,6 +287,7 @@ impl Scheduler {
             long_queues: Default::default(),
             turn_awaited: Notify::new(),
             core_awaited: Notify::new(),
+            idle_period_ended: Notify::new(),
         })
     }
 
@@ -346,6 +358,9 @@ impl Scheduler {
         let receiver = {
             let lane = &mut self.lanes.lock()[resource as usize];
             let gap = queued_at - std::mem::replace(&mut lane.last_arrival, queued_at);
+            if resource == Resource::Turn && gap >= PRESSURE_SAMPLE_PERIOD {
+                self.idle_period_ended.notify_one();
+            }
             if resource == Resource::Turn && gap > IDLE_GAP && lane.queue.count_waiters() == 0 {
                 lane.release_all_units();
             }
@@ -393,6 +408,7 @@ impl Scheduler {
         let (now, mut answers) = (Instant::now(), Vec::new());
         while let Some((demand, waiter)) = lane.queue.pop_waiter() {
             let (delay, waiter_count) = (now - waiter.queued_at, lane.queue.count_waiters());
+            lane.longest_delay = lane.longest_delay.max(delay);
             if waiter.sender.is_closed() {
                 lane.queue.release_units(demand.tenant, demand.unit_count);
             } else if waiter.may_refuse && lane.delay_control.should_drop(delay, waiter_count) {
@@ -439,6 +455,28 @@ impl Scheduler {
                 yield_now().await;
                 wait_for_ready_tasks().await;
                 self.revoke_permits(Resource::Turn);
+            }
+        }
+    }
+
+    /// Samples how late a timer is, and how long requests wait for a turn or a core.
+    pub async fn run_pressure_sampling(&self, pressure: &CpuPressure) {
+        loop {
+            let due_at = Instant::now() + PRESSURE_SAMPLE_INTERVAL + TIMER_GRANULARITY;
+            sleep(PRESSURE_SAMPLE_INTERVAL).await;
+            // A timer's task may run before those that were ready earlier.
+            wait_for_ready_tasks().await;
+            pressure.record_delay(due_at.elapsed());
+            let (queue_delay, last_arrival) = {
+                let mut lanes = self.lanes.lock();
+                let [turn_delay, core_delay] = [Resource::Turn, Resource::Core]
+                    .map(|resource| std::mem::take(&mut lanes[resource as usize].longest_delay));
+                let last_arrival = lanes[Resource::Turn as usize].last_arrival;
+                (turn_delay.max(core_delay), last_arrival)
+            };
+            pressure.record_queue_delay(queue_delay);
+            if last_arrival.elapsed() >= PRESSURE_SAMPLE_PERIOD && !pressure.is_high() {
+                self.idle_period_ended.notified().await;
             }
         }
     }
@@ -502,6 +540,27 @@ mod tests {
         };
         join_all([1; 20].into_iter().chain([2]).map(send_request)).await;
         assert_eq!(order.lock().iter().position(|tenant| *tenant == 2), Some(3));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pressure_is_high_only_while_requests_wait_for_a_core() {
+        let (scheduler, pressure) = (Scheduler::new(1, 1), CpuPressure::default());
+        let run_request = async |_| {
+            (scheduler.wait_for_permit(Resource::Turn, create_demand(1, 1))).await;
+            let _core = (scheduler.wait_for_permit(Resource::Core, create_demand(1, 1))).await;
+            sleep(Duration::from_millis(5)).await;
+        };
+        let check_pressure = async {
+            for (request_count, is_high_expected) in [(1, false), (20, true), (1, false)] {
+                sleep(2 * PRESSURE_SAMPLE_PERIOD).await;
+                join_all((0..request_count).map(run_request)).await;
+                assert_eq!(pressure.is_high(), is_high_expected, "{request_count}");
+            }
+        };
+        tokio::select! {
+            () = scheduler.run_pressure_sampling(&pressure) => unreachable!(),
+            () = check_pressure => {}
+        }
     }
 
     #[tokio::test(start_paused = true)]
