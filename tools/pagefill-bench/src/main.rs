@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, Subcommand};
+use pagefill_bench::campaign::breakdown::Breakdown;
 use pagefill_bench::capacity::{cpu, saturation};
 use pagefill_bench::catalog::TemplateSource;
 use pagefill_bench::environment::{Environment, Options};
@@ -72,6 +73,9 @@ enum Command {
     Merge {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Prints where the time went in these losses of a campaign, such as 1,2,3, in place of the report
+        #[arg(long, value_delimiter = ',', value_name = "LOSSES")]
+        breakdown: Vec<usize>,
     },
 }
 
@@ -126,7 +130,7 @@ async fn run_command(
                 );
             }
         }
-        Command::Merge { files } => {
+        Command::Merge { files, .. } => {
             for path in files {
                 let context = || format!("cannot read {}", path.display());
                 let bytes = std::fs::read(&path).with_context(context)?;
@@ -156,6 +160,10 @@ fn main() -> Result<()> {
     let Cli { command, options } = Cli::parse();
     let command = command
         .unwrap_or_else(|| Command::RackLoss(DefaultCommand::parse_from([""]).arguments.into()));
+    let breakdown_losses = match &command {
+        Command::Merge { breakdown, .. } => breakdown.clone(),
+        _ => Vec::new(),
+    };
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_env("PAGEFILL_BENCH_LOG").unwrap_or_else(|_| "info".into()),
@@ -181,10 +189,12 @@ fn main() -> Result<()> {
     report
         .commands
         .push(std::env::args().collect::<Vec<_>>().join(" "));
-    print!("{report}");
+    match &breakdown_losses[..] {
+        [] => print!("{report}"),
+        losses => print!("{}", Breakdown::new(&report, losses)),
+    }
     if let Some(path) = &options.json {
-        std::fs::write(path, report.to_json().to_string())
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        report.save_json(path)?;
     }
     ensure!(!report.has_wrong_answers(), "some answers were wrong");
     Ok(())

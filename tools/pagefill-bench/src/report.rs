@@ -2,10 +2,14 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
+use std::path::Path;
 
+use anyhow::{Context, Result};
 use pagefill_testkit::StoreStats;
 use serde::{Deserialize, Serialize};
 
+use crate::campaign::machine::MachineTrace;
+use crate::campaign::server_log::ServerEvent;
 use crate::rack_loss::{FirstAnswer, format_first_answers, summarize_first_answers};
 use crate::traffic::{Outcome, Sample};
 
@@ -30,11 +34,7 @@ pub struct Summary {
 
 impl Summary {
     pub fn from_samples(samples: &[Sample]) -> Self {
-        let get_latency = |sample: &Sample| match sample.outcome {
-            Outcome::Correct => sample.latency_ms,
-            _ => f64::INFINITY,
-        };
-        let latencies: Vec<_> = samples.iter().map(get_latency).collect();
+        let latencies: Vec<_> = samples.iter().map(Sample::get_latency_ms).collect();
         let [p50_ms, p99_ms, max_ms] = compute_quantiles(&latencies, [0.5, 0.99, 1.0]);
         let outcomes = || samples.iter().map(|sample| &sample.outcome);
         Self {
@@ -96,6 +96,10 @@ pub struct Report {
     pub ratios: BTreeMap<String, (f64, f64)>,
     #[serde(default)]
     pub first_answers: Vec<FirstAnswer>,
+    #[serde(default)]
+    pub machine_traces: Vec<MachineTrace>,
+    #[serde(default)]
+    pub server_events: Vec<ServerEvent>,
 }
 
 impl Report {
@@ -133,6 +137,8 @@ impl Report {
     pub fn merge(&mut self, other: Self) {
         self.commands.extend(other.commands);
         self.first_answers.extend(other.first_answers);
+        self.machine_traces.extend(other.machine_traces);
+        self.server_events.extend(other.server_events);
         for (name, samples) in other.samples {
             self.add_samples(&name, samples);
         }
@@ -170,6 +176,11 @@ impl Report {
         json["first_answer_summary"] =
             serde_json::json!(summarize_first_answers(&self.first_answers));
         json
+    }
+
+    pub fn save_json(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, self.to_json().to_string())
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -33,6 +33,14 @@ impl Sample {
             outcome,
         }
     }
+
+    /// A failed request counts as infinitely slow.
+    pub fn get_latency_ms(&self) -> f64 {
+        match self.outcome {
+            Outcome::Correct => self.latency_ms,
+            _ => f64::INFINITY,
+        }
+    }
 }
 
 #[derive(Clone)]

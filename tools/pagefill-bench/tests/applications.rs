@@ -303,6 +303,8 @@ fn table_keeps_errors_and_separates_the_held_out_schema() {
         cost: None,
         fault_unix_us: 0,
         timeline: Vec::new(),
+        send_ms: 0.0,
+        statuses: Vec::new(),
     };
     let answers = [
         (Schema::Shop, Class::Read, false, Outcome::Correct),

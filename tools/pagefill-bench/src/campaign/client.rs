@@ -3,14 +3,15 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use pagefill_testkit::StoreLocation;
 use tokio::time::{sleep, sleep_until};
 
 use super::coordinator::Stage;
-use super::hosts::{Host, LOG_INTERVAL, measure_machine_load, wait_for_store};
+use super::hosts::{Host, LOG_INTERVAL, wait_for_store};
+use super::machine::HostRole;
 use super::standbys::measure_standby_reload;
 use super::timetable::{LEAD_TIME, ScheduledLoss};
 use super::{Arguments, BUCKET};
@@ -73,7 +74,7 @@ async fn start_client(host: &Host<'_>, role: ClientRole) -> Result<LoadClient> {
     .await
 }
 
-pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
+pub async fn run_client(host: &Host<'_>, index: usize) -> Result<()> {
     let Host {
         arguments,
         coordinator,
@@ -81,7 +82,7 @@ pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
     } = host;
     let client = start_client(host, describe_role(arguments, Some(index))).await?;
     let failing_racks = arguments.list_down_racks(Duration::ZERO..Duration::MAX);
-    let mut report = client.load_histories(&failing_racks).await?;
+    host.add_report(client.load_histories(&failing_racks).await?);
     client
         .wait_for_standbys(&failing_racks, arguments.standby_timeout)
         .await?;
@@ -92,35 +93,32 @@ pub async fn run_client(host: &Host<'_>, index: usize) -> Result<Report> {
         arguments.get_traffic_end(),
     );
     let intervals = (arguments.losses.iter()).map(|loss| origin + loss.start..origin + loss.end);
-    let (traffic_report, loss_report) = tokio::join!(
+    let (traffic_report, ()) = tokio::join!(
         client.send_traffic(origin..origin + end, arguments.rate, intervals.collect()),
         measure_losses(host, &client),
     );
-    report.merge(traffic_report);
-    report.merge(loss_report);
-    report.merge(client.verify_writes(arguments.read_back_timeout).await);
+    host.add_report(traffic_report);
+    host.add_report(client.verify_writes(arguments.read_back_timeout).await);
     tracing::info!("finished the read-back of the writes");
-    coordinator.report_stage(Stage::Finished).await?;
-    Ok(report)
+    coordinator.report_stage(Stage::Finished).await
 }
 
 /// Sets the store's egress, and reads the statistics of the store and the servers.
-pub async fn run_observer(host: &Host<'_>, total_mb_per_s: Option<u64>) -> Result<Report> {
+pub async fn run_observer(host: &Host<'_>, total_mb_per_s: Option<u64>) -> Result<()> {
     let role = ClientRole {
         total_mb_per_s,
         ..describe_role(host.arguments, None)
     };
     let observer = start_client(host, role).await?;
     let measure = async {
-        let report = measure_losses(host, &observer).await;
+        measure_losses(host, &observer).await;
         if let Err(error) = observer.lift_egress_limit().await {
             tracing::warn!("cannot lift the limit on the egress: {error:#}");
         }
-        host.coordinator.wait_for_end().await?;
-        Ok(report)
+        host.coordinator.wait_for_end().await
     };
     tokio::select! {
-        report = measure => report,
+        result = measure => result,
         never = log_store_load(&observer) => match never {},
     }
 }
@@ -157,22 +155,17 @@ async fn log_store_load(observer: &LoadClient) -> Infallible {
     }
 }
 
-async fn measure_losses(host: &Host<'_>, client: &LoadClient) -> Report {
+async fn measure_losses(host: &Host<'_>, client: &LoadClient) {
     let measure = async |loss: &ScheduledLoss| {
         let result = measure_loss(host, client, loss).await;
-        result.with_context(|| format!("cannot measure loss {}", loss.number))
+        host.add_report(result.unwrap_or_else(|error| {
+            tracing::error!("cannot measure loss {}: {error:#}", loss.number);
+            let mut report = Report::default();
+            report.add_count("losses that a client could not measure", 1);
+            report
+        }));
     };
-    let mut report = Report::default();
-    for result in join_all(host.arguments.losses.iter().map(measure)).await {
-        match result {
-            Ok(loss_report) => report.merge(loss_report),
-            Err(error) => {
-                tracing::error!("{error:#}");
-                report.add_count("losses that a client could not measure", 1);
-            }
-        }
-    }
-    report
+    join_all(host.arguments.losses.iter().map(measure)).await;
 }
 
 async fn measure_loss(
@@ -215,14 +208,13 @@ async fn measure_loss(
             None => Ok(Report::default()),
         }
     };
-    let (mut report, reload_report, load) = tokio::try_join!(
+    let trace_machine = (!client.tenants.is_empty())
+        .then(|| host.trace_machine(HostRole::Client, scheduled, fault_time, || 0.0));
+    let (mut report, reload_report, _) = tokio::try_join!(
         client.measure_loss(&loss, wait_for_fault),
         measure_reload,
-        measure_machine_load(fault_time).map(Ok),
+        OptionFuture::from(trace_machine).map(Ok),
     )?;
     report.merge(reload_report);
-    if !client.tenants.is_empty() {
-        report.add_value("client host CPU % in the first 500 ms", load);
-    }
     Ok(report)
 }

@@ -1,17 +1,20 @@
 //! The roles that run processes: a shard of the store, and a host's servers with their gateway.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use pagefill_testkit::{Process, StoreClient, StoreLocation, wait_until};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::coordinator::Coordinator;
+use super::machine::{HostRole, MachineSample, MachineTrace};
+use super::server_log::read_events;
 use super::timetable::ScheduledLoss;
 use super::{Arguments, BUCKET};
 use crate::cores::Cores;
@@ -24,8 +27,6 @@ use crate::traffic::sleep_until_precisely;
 const START_INTERVAL: Duration = Duration::from_millis(50);
 /// The clock is read again this long before each fault.
 pub const SYNCHRONIZATION_LEAD: Duration = Duration::from_secs(4);
-/// The interval after a fault over which a host's CPU use is measured.
-const BURST_DURATION: Duration = Duration::from_millis(500);
 pub const LOG_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct Host<'a> {
@@ -33,6 +34,8 @@ pub struct Host<'a> {
     pub arguments: &'a Arguments,
     pub coordinator: &'a Coordinator,
     pub log_directory: &'a Path,
+    /// The results of all of its roles so far.
+    pub report: Mutex<Report>,
 }
 
 /// Waits until every shard answers through `endpoint`.
@@ -42,41 +45,50 @@ pub async fn wait_for_store(endpoint: &str) -> Result<()> {
     wait_until(&format!("{endpoint} answers"), START_TIMEOUT, check).await
 }
 
-/// Returns the busy, stolen and total CPU ticks of this machine.
-fn read_machine_ticks() -> Result<[f64; 3]> {
-    let text = std::fs::read_to_string("/proc/stat")?;
-    let fields = text.split_whitespace().skip(1).take(8).map(str::parse);
-    let ticks: Vec<f64> = fields.collect::<Result<_, _>>()?;
-    let total: f64 = ticks.iter().sum();
-    let (idle, io_wait, steal) = (ticks[3], ticks[4], ticks[7]);
-    Ok([total - idle - io_wait, steal, total])
-}
-
-/// Returns the busy and the stolen percentage of this machine's CPU, or NaN if a reading fails.
-async fn measure_machine_percentages(interval: Range<Instant>) -> [f64; 2] {
-    let read_ticks = || read_machine_ticks().unwrap_or([f64::NAN; 3]);
-    sleep_until(interval.start).await;
-    let before = read_ticks();
-    sleep_until(interval.end).await;
-    let after = read_ticks();
-    [0, 1].map(|index| (100.0 * (after[index] - before[index]) / (after[2] - before[2])).round())
-}
-
-/// Returns the percentage of this machine's CPU that is busy in the burst after `fault_time`.
-pub async fn measure_machine_load(fault_time: Instant) -> f64 {
-    measure_machine_percentages(fault_time..fault_time + BURST_DURATION).await[0]
-}
-
 impl Host<'_> {
     /// A failed reading, as for lack of descriptors, must not end the host and discard its results.
     pub async fn log_machine_load(&self) -> Infallible {
         loop {
-            let interval = Instant::now()..Instant::now() + LOG_INTERVAL;
-            let [busy_percent, steal_percent] = measure_machine_percentages(interval).await;
+            let before = MachineSample::read_counters();
+            sleep(LOG_INTERVAL).await;
+            let (Ok(before), Ok(after)) = (before, MachineSample::read_counters()) else {
+                continue;
+            };
+            let compute_percent = |get_ms| after.compute_cpu_percent(&before, get_ms).round();
+            let busy_percent = compute_percent(MachineSample::get_busy_ms);
+            let steal_percent = compute_percent(|sample| sample.steal_ms);
             let disk = rustix::fs::statvfs(&self.options.work_directory).ok();
             let free_disk_mb = disk.map(|disk| disk.f_bavail * disk.f_frsize / 1_000_000);
             tracing::info!(busy_percent, steal_percent, free_disk_mb, "machine");
         }
+    }
+
+    /// Adds `part` to this host's report, and saves that, so that a later failure cannot discard it.
+    pub fn add_report(&self, part: Report) {
+        let mut report = self.report.lock();
+        report.merge(part);
+        if let Some(path) = &self.options.json
+            && let Err(error) = report.save_json(path)
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    /// Reads this machine's counters from shortly before `fault_time` until the end of `loss`.
+    pub async fn trace_machine(
+        &self,
+        role: HostRole,
+        loss: &ScheduledLoss,
+        fault_time: Instant,
+        sum_server_seconds: impl Fn() -> f64,
+    ) {
+        let identity = (self.arguments.host.as_str(), role, loss.number);
+        let duration = loss.end - loss.start;
+        let trace = MachineTrace::record_trace(identity, fault_time, duration, sum_server_seconds);
+        self.add_report(Report {
+            machine_traces: vec![trace.await],
+            ..Report::default()
+        });
     }
 
     /// Starts the stand-in of the `pagefill` beside this program, whichever build is under test.
@@ -117,7 +129,7 @@ impl Host<'_> {
         self.coordinator.locate_offset(loss.start).await
     }
 
-    pub async fn run_shard(&self, index: usize) -> Result<Report> {
+    pub async fn run_shard(&self, index: usize) -> Result<()> {
         let arguments = self.arguments;
         let directory = (self.options.store_directory.clone())
             .unwrap_or(self.options.work_directory.join("store"));
@@ -132,16 +144,17 @@ impl Host<'_> {
                     .arg("--dir")
                     .arg(directory);
             })?;
-        let mut report = Report::default();
-        for loss in &arguments.losses {
-            let load = measure_machine_load(self.wait_for_loss(loss).await?).await;
-            report.add_value("store host CPU % in the first 500 ms", load);
-        }
-        self.coordinator.wait_for_end().await?;
-        Ok(report)
+        try_join_all(arguments.losses.iter().map(async |loss| {
+            let fault_time = self.wait_for_loss(loss).await?;
+            self.trace_machine(HostRole::Store, loss, fault_time, || 0.0)
+                .await;
+            anyhow::Ok(())
+        }))
+        .await?;
+        self.coordinator.wait_for_end().await
     }
 
-    pub async fn run_servers(&self) -> Result<Report> {
+    pub async fn run_servers(&self) -> Result<()> {
         let arguments = self.arguments;
         let mut servers = arguments.list_servers();
         let earlier_count = servers
@@ -185,40 +198,63 @@ impl Host<'_> {
         group.start_servers().await?;
         tracing::info!("started the servers");
 
-        let reports = try_join_all(arguments.losses.iter().map(async |loss| {
+        try_join_all(arguments.losses.iter().map(async |loss| {
             let fault_time = self.wait_for_loss(loss).await?;
-            let mut report = Report::default();
-            if loss.racks.contains(&rack) {
-                sleep_until_precisely(fault_time).await;
-                group.inject_fault(loss.fault)?;
-                let delay_ms = fault_time.elapsed().as_secs_f64() * 1e3;
-                report.add_value(
-                    "ms from the scheduled fault until a host's last signal",
-                    delay_ms,
-                );
-                sleep_until(fault_time + (loss.end - loss.start)).await;
-                group.wipe_servers().await?;
-                if loss.end < arguments.get_traffic_end() {
-                    group.start_servers().await?;
-                    let seconds = (fault_time.elapsed() - (loss.end - loss.start)).as_secs_f64();
-                    report.add_value("seconds until a returning host's servers answer", seconds);
+            let down_racks = arguments.list_down_racks(loss.start..loss.start);
+            let role = match down_racks.contains(&rack) {
+                true => HostRole::Lost,
+                false => HostRole::Survivor,
+            };
+            let measure = async {
+                if loss.racks.contains(&rack) {
+                    return self.lose_servers(&group, loss, fault_time).await;
                 }
-            } else if !arguments
-                .list_down_racks(loss.start..loss.start)
-                .contains(&rack)
-            {
-                report =
-                    measure_cpu_around_fault(std::slice::from_ref(&group), &loss.racks, fault_time)
-                        .await;
-            }
-            anyhow::Ok(report)
-        }));
-        let mut report = Report::default();
-        for loss_report in reports.await? {
-            report.merge(loss_report);
-        }
+                let groups = std::slice::from_ref(&group);
+                Ok(match role {
+                    HostRole::Survivor => {
+                        measure_cpu_around_fault(groups, &loss.racks, fault_time).await
+                    }
+                    _ => Report::default(),
+                })
+            };
+            let trace = self.trace_machine(role, loss, fault_time, || group.sum_cpu_seconds());
+            let (report, ()) = tokio::try_join!(biased; measure, trace.map(Ok))?;
+            self.report.lock().merge(report);
+            anyhow::Ok(())
+        }))
+        .await?;
         self.coordinator.wait_for_end().await?;
-        group.report_processes(&mut report)?;
+        let mut report = self.report.lock();
+        report.machine_traces.sort_by_key(|trace| trace.loss_number);
+        for plan in group.plans.iter().filter(|_| arguments.log_requests) {
+            let events = read_events(self.log_directory, &plan.node_id, &report.machine_traces)?;
+            report.server_events.extend(events);
+        }
+        group.report_processes(&mut report)
+    }
+
+    /// Injects the fault of `loss` at `fault_time`, and restarts the servers at its end.
+    async fn lose_servers(
+        &self,
+        group: &ServerGroup,
+        loss: &ScheduledLoss,
+        fault_time: Instant,
+    ) -> Result<Report> {
+        let mut report = Report::default();
+        sleep_until_precisely(fault_time).await;
+        group.inject_fault(loss.fault)?;
+        report.add_value(
+            "ms from the scheduled fault until a host's last signal",
+            fault_time.elapsed().as_secs_f64() * 1e3,
+        );
+        let end_time = fault_time + (loss.end - loss.start);
+        sleep_until(end_time).await;
+        group.wipe_servers().await?;
+        if loss.end < self.arguments.get_traffic_end() {
+            group.start_servers().await?;
+            let seconds = end_time.elapsed().as_secs_f64();
+            report.add_value("seconds until a returning host's servers answer", seconds);
+        }
         Ok(report)
     }
 }

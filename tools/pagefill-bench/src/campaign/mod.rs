@@ -3,9 +3,12 @@
 //! Every host runs the same command line and follows the same timetable. Each starts, kills and
 //! freezes only its own processes. Hosts exchange no commands, only their progress and readings of one clock.
 
+pub mod breakdown;
 mod client;
 mod coordinator;
 mod hosts;
+pub mod machine;
+pub mod server_log;
 mod standbys;
 mod timetable;
 
@@ -92,6 +95,9 @@ pub struct Arguments {
     /// Times the new standbys after each loss by listing all tenants this often, which loads a large fleet
     #[arg(long, value_parser = humantime::parse_duration)]
     standby_poll_interval: Option<Duration>,
+    /// Has the servers log every request, from which `merge` divides the first answers' time
+    #[arg(long)]
+    log_requests: bool,
     #[command(flatten)]
     load: LoadOptions,
 }
@@ -180,6 +186,9 @@ pub async fn run(
     timetable::assign_racks(&mut arguments.losses, arguments.racks, arguments.zones)?;
     let total_mb_per_s = options.total_mb_per_s;
     let mut options = configure_options(options, &arguments.load);
+    if arguments.log_requests {
+        (options.serve_arguments).extend(server_log::LOG_ARGUMENTS.map(String::from));
+    }
     let log_directory = (arguments.log_directory.clone()).unwrap_or(options.work_directory);
     std::fs::create_dir_all(&log_directory)?;
     options.work_directory = data_directory.to_owned();
@@ -211,8 +220,9 @@ pub async fn run(
         arguments,
         coordinator,
         log_directory: &log_directory,
+        report: Default::default(),
     };
-    let mut roles: Vec<LocalBoxFuture<Result<Report>>> = Vec::new();
+    let mut roles: Vec<LocalBoxFuture<Result<()>>> = Vec::new();
     if is_coordinator {
         roles.push(client::run_observer(&host, total_mb_per_s).boxed_local());
     }
@@ -236,9 +246,6 @@ pub async fn run(
     if is_coordinator {
         tokio::time::sleep(COORDINATOR_EXIT_DELAY).await;
     }
-    let mut report = Report::default();
-    for role_report in result? {
-        report.merge(role_report);
-    }
-    Ok(report)
+    result?;
+    Ok(host.report.into_inner())
 }

@@ -37,7 +37,9 @@ const UNTIMED_REQUESTS_PER_SERVER: usize = 20;
 const MIN_UNTIMED_CONCURRENCY: usize = 6;
 const UNTIMED_ATTEMPT_COUNT: usize = 5;
 const STATUS_CONCURRENCY: usize = 16;
-const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Each poll asks for every tenant's status, which must not take the CPU from the standbys' loads.
+const STANDBY_POLL_TIME_PER_TENANT: Duration = Duration::from_micros(200);
 
 /// This client's part in a cluster.
 pub struct ClientRole {
@@ -336,11 +338,13 @@ impl LoadClient {
                 status.standby.is_none() && self.is_in_racks(status.owner.as_ref(), failing_racks)
             };
             let count = self.statuses.lock().values().filter(is_waiting).count();
+            tracing::debug!("{count} tenants lack a standby");
             if count == 0 || Instant::now() >= deadline {
                 tracing::info!("{count} tenants of racks {failing_racks:?} lack a standby");
                 return Ok(());
             }
-            sleep(STANDBY_POLL_INTERVAL).await;
+            let interval = STANDBY_POLL_TIME_PER_TENANT * self.options.tenants as u32;
+            sleep(interval.max(MIN_STANDBY_POLL_INTERVAL)).await;
         }
     }
 

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use clap::ValueEnum;
+use pagefill_testkit::TenantStatus;
 use serde::{Deserialize, Serialize};
 
 use super::store_trace::TimelineEntry;
@@ -11,7 +13,7 @@ use super::{Class, Fault, StoreCost};
 use crate::application::{Schema, TemplateSpec};
 use crate::operations::Durability;
 use crate::report::{Summary, compute_quantiles, format_value};
-use crate::traffic::{Outcome, Sample};
+use crate::traffic::Sample;
 
 const TARGET_MS: f64 = 200.0;
 
@@ -36,6 +38,40 @@ pub struct FirstAnswer {
     /// The store requests for the tenant's keys until the answer, those of other requests included.
     #[serde(default)]
     pub timeline: Vec<TimelineEntry>,
+    /// When the client started the request, since the fault.
+    #[serde(default)]
+    pub send_ms: f64,
+    /// The tenant's status before the fault, and at each poll after it that was answered.
+    #[serde(default)]
+    pub statuses: Vec<StatusSample>,
+}
+
+/// A lost tenant's group and fill at one time.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct StatusSample {
+    /// Since the fault; 0 for the status before it.
+    pub time_ms: f64,
+    pub owner: Option<String>,
+    /// Named once it has loaded its working set.
+    pub standby: Option<String>,
+    pub witness: Option<String>,
+    pub standby_bytes: u64,
+    pub missing_page_count: u64,
+    pub page_count: u64,
+}
+
+impl StatusSample {
+    pub fn from_status(status: &TenantStatus, elapsed: Duration) -> Self {
+        Self {
+            time_ms: elapsed.as_millis() as f64,
+            owner: status.owner.clone(),
+            standby: status.standby.clone(),
+            witness: status.witness.clone(),
+            standby_bytes: status.standby_bytes.unwrap_or(0),
+            missing_page_count: status.missing_page_count.unwrap_or(status.page_count),
+            page_count: status.page_count,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -56,11 +92,7 @@ pub struct Row {
 
 fn summarize_row(section: &'static str, name: String, answers: &[&FirstAnswer]) -> Row {
     let samples: Vec<_> = answers.iter().map(|answer| answer.sample.clone()).collect();
-    let get_latency = |sample: &Sample| match sample.outcome {
-        Outcome::Correct => sample.latency_ms,
-        _ => f64::INFINITY,
-    };
-    let latencies: Vec<_> = samples.iter().map(get_latency).collect();
+    let latencies: Vec<_> = samples.iter().map(Sample::get_latency_ms).collect();
     let timely_count = latencies.iter().filter(|&&ms| ms <= TARGET_MS).count();
     let costs: Vec<_> = answers.iter().filter_map(|answer| answer.cost).collect();
     let compute_mean =

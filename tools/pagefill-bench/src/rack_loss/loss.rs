@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::store_trace::list_timeline;
 use super::traffic::ActiveTenant;
-use super::{Class, FirstAnswer, LoadClient, StoreCost};
+use super::{Class, FirstAnswer, LoadClient, StatusSample, StoreCost};
 use crate::counters::Counters;
 use crate::report::{Report, StoreUsage};
 use crate::tenant::get_unix_microseconds;
@@ -23,7 +24,7 @@ const OTHER_CLASS_SHARE: f64 = 0.18;
 /// The measurement is set up by this long before the fault.
 const PREPARATION_LEAD: Duration = Duration::from_millis(1200);
 const TRACE_DURATION: Duration = Duration::from_secs(10);
-const FILL_POLL_INTERVAL: Duration = Duration::from_secs(8);
+const FILL_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -66,6 +67,7 @@ struct LostTenant {
     active: Arc<ActiveTenant>,
     class: Class,
     lacks_standby: bool,
+    statuses: Mutex<Vec<StatusSample>>,
 }
 
 impl LoadClient {
@@ -126,6 +128,7 @@ impl LoadClient {
             {
                 answer.cost = Some(StoreCost::compute_cost(requests, interval));
             }
+            answer.statuses = std::mem::take(&mut lost.statuses.lock());
             report.first_answers.push(answer);
         }
         for result in [store_report, priority_report, fill_report, failover_report] {
@@ -166,6 +169,7 @@ impl LoadClient {
                 class: active.tenant.resolve_class(class),
                 lacks_standby: status.standby.is_none()
                     || self.is_in_racks(status.standby.as_ref(), &loss.down_racks),
+                statuses: vec![StatusSample::from_status(status, Duration::ZERO)].into(),
             });
             if let Some(bytes) = status.standby_bytes {
                 let percentage = 100.0 * bytes as f64 / active.tenant.template.file_bytes as f64;
@@ -226,19 +230,20 @@ impl LoadClient {
             let mut connection = active.connections.take_connection();
             let entry_url = connection.get_entry_url();
             let task = tokio::spawn(async move {
+                let send_ms = fault_time.elapsed().as_micros() as f64 / 1e3;
                 let request = active
                     .tenant
                     .send_request(&mut connection, class, fastrand::u64(..));
                 let sample = active.time_request(fault_time, request).await;
                 drop(gate);
-                sample
+                (send_ms, sample)
             });
             (lost_urls.iter().any(|url| entry_url.starts_with(url)), task)
         };
         let tasks: Vec<_> = lost_tenants.iter().map(send_request).collect();
         let mut answers = Vec::new();
         for (lost, (is_entry_lost, task)) in lost_tenants.iter().zip(tasks) {
-            let tenant = &lost.active.tenant;
+            let (tenant, (send_ms, sample)) = (&lost.active.tenant, task.await?);
             answers.push(FirstAnswer {
                 tenant: tenant.name.clone(),
                 template: tenant.template.spec,
@@ -248,10 +253,12 @@ impl LoadClient {
                 loss_number: loss.number,
                 is_entry_lost,
                 lacks_standby: lost.lacks_standby,
-                sample: task.await?,
+                sample,
                 cost: None,
                 fault_unix_us,
                 timeline: Vec::new(),
+                send_ms,
+                statuses: Vec::new(),
             });
         }
         Ok(answers)
@@ -346,22 +353,21 @@ impl LoadClient {
     async fn observe_fills(&self, loss: &Loss, lost_tenants: &[LostTenant]) -> Result<Report> {
         let down_racks = [&loss.down_racks[..], &loss.later_down_racks].concat();
         let (mut report, survivors) = (Report::default(), self.exclude_racks(&down_racks));
-        let mut incomplete: Vec<_> = lost_tenants
-            .iter()
-            .map(|lost| lost.active.tenant.name.as_str())
-            .collect();
+        let mut incomplete = Vec::from_iter(lost_tenants);
         let mut poll_time = loss.interval.start;
         while poll_time < loss.fill_end {
             poll_time = (poll_time + FILL_POLL_INTERVAL).min(loss.fill_end);
             sleep_until(poll_time).await;
             // One overloaded tenant must not postpone the pause of the others' fills.
-            let is_complete = async |name: &&str| {
-                let status = timeout_at(
-                    poll_time + SECOND,
-                    survivors.select_admin().get_tenant(name),
-                )
-                .await;
-                Ok(matches!(status, Ok(Ok(status)) if status.state == "complete"))
+            let is_complete = async |lost: &&LostTenant| {
+                let admin = survivors.select_admin();
+                let request = admin.get_tenant(&lost.active.tenant.name);
+                let Ok(Ok(status)) = timeout_at(poll_time + SECOND, request).await else {
+                    return Ok(false);
+                };
+                let sample = StatusSample::from_status(&status, loss.interval.start.elapsed());
+                lost.statuses.lock().push(sample);
+                Ok(status.state == "complete")
             };
             let mut completions = survivors
                 .run_for_each(&incomplete, is_complete)
@@ -382,10 +388,10 @@ impl LoadClient {
             incomplete.len(),
         );
         // One failure must not leave the other fills running.
-        let pauses = survivors.run_for_each(&incomplete, async |name| {
+        let pauses = survivors.run_for_each(&incomplete, async |lost| {
             Ok(survivors
                 .select_admin()
-                .run_action(name, "fill/pause")
+                .run_action(&lost.active.tenant.name, "fill/pause")
                 .await
                 .is_err())
         });

@@ -35,11 +35,11 @@ pub struct TracedRequest {
 /// A store request for a tenant's keys, in milliseconds since the fault.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct TimelineEntry {
-    request: String,
-    start_ms: f64,
+    pub request: String,
+    pub start_ms: f64,
     /// Absent if the request was abandoned.
-    end_ms: Option<f64>,
-    length: u64,
+    pub end_ms: Option<f64>,
+    pub length: u64,
 }
 
 /// Lists those of `requests` that began in `interval`.

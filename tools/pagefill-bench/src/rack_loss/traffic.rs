@@ -94,8 +94,14 @@ impl ActiveTenant {
         let deadline = start + self.timeout;
         let outcome = match tokio::time::timeout_at(deadline + CANCELLATION_DELAY, request).await {
             Ok(outcome) if outcome != Outcome::Correct || Instant::now() <= deadline => outcome,
-            _ => Outcome::Error(format!("no answer within {:?}", self.timeout)),
+            _ => Outcome::Error(format!(
+                "{}: no answer within {:?}",
+                self.tenant.name, self.timeout
+            )),
         };
+        if let Outcome::Error(message) = &outcome {
+            tracing::debug!(elapsed_ms = start.elapsed().as_millis(), "{message}");
+        }
         Sample::finish(start, outcome)
     }
 
