@@ -26,6 +26,12 @@ const MIN_PING_DELAY: Duration = Duration::from_millis(3);
 /// The pings for one request start this far apart, and slow down as it gets older.
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// The waits between the pings of a busy server grow by this multiple of their delay, so that waiting
+/// clients do not take the CPU that their requests need.
+const BUSY_INTERVAL_FACTOR: u32 = 8;
+const MAX_BUSY_DELAY: Duration = Duration::from_millis(125);
+/// A server's delay is forgotten this long after its last answer to a ping.
+const BUSY_DELAY_VALIDITY: Duration = Duration::from_secs(3);
 /// The further wait for a late ping if no member can be asked.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_millis(25);
 /// The further wait for a late ping while members reach the server, which this client may not.
@@ -78,8 +84,11 @@ struct Health {
     responded_at: Option<Instant>,
     round_trip: Option<Duration>,
     longest_ping: Option<(Duration, Instant)>,
+    /// The delays of the last two answered pings, and when the later one ended.
+    last_pings: Option<([Duration; 2], Instant)>,
     ping_started_at: Option<Instant>,
-    isolation_checked_at: Option<Instant>,
+    /// When the last question about the server's isolation was sent, and when it ended.
+    isolation_check: Option<(Instant, Option<Instant>)>,
     isolation_report_count: u32,
     /// Whether the server is alive, once the ping in flight has shown it.
     ping_verdict: Option<watch::Receiver<Option<bool>>>,
@@ -90,6 +99,28 @@ impl Health {
         self.longest_ping.map_or(Duration::ZERO, |(delay, time)| {
             delay.mul_f64(0.5f64.powf(time.elapsed().div_duration_f64(JITTER_HALF_LIFE)))
         })
+    }
+
+    /// Returns how late both of the last two pings were. One stall leaves it at zero.
+    fn get_busy_delay(&self) -> Duration {
+        let pings = (self.last_pings).filter(|(_, time)| time.elapsed() < BUSY_DELAY_VALIDITY);
+        let delay = pings.map_or(Duration::ZERO, |([earlier, later], _)| earlier.min(later));
+        let usual_delay = MIN_PING_DELAY + self.round_trip.unwrap_or_default();
+        delay.saturating_sub(usual_delay).min(MAX_BUSY_DELAY)
+    }
+
+    /// A ping that no request awaits may seem late only because a blocking client ran no task between calls.
+    fn record_ping(&mut self, delay: Duration, is_awaited: bool) {
+        self.record_round_trip(delay);
+        if delay > self.get_jitter() {
+            self.longest_ping = Some((delay, Instant::now()));
+        }
+        let earlier = self
+            .last_pings
+            .map_or(Duration::ZERO, |([_, later], _)| later);
+        if is_awaited {
+            self.last_pings = Some(([earlier, delay], Instant::now()));
+        }
     }
 
     /// Follows the shortest samples, as one stall says nothing about the network.
@@ -180,7 +211,12 @@ impl Server {
     }
 
     fn get_ping_delay(&self) -> Duration {
-        MIN_PING_DELAY + 2 * self.lock_health().round_trip.unwrap_or_default()
+        let health = self.lock_health();
+        MIN_PING_DELAY + 2 * (health.round_trip.unwrap_or_default() + health.get_busy_delay())
+    }
+
+    fn get_busy_interval(&self) -> Duration {
+        BUSY_INTERVAL_FACTOR * self.lock_health().get_busy_delay()
     }
 
     /// Returns once the server has failed, for a caller that has just begun to wait for it.
@@ -204,32 +240,45 @@ impl Server {
                     return;
                 }
             }
-            delay = (started_at.elapsed() / 4).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL);
+            delay = (started_at.elapsed() / 4).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)
+                + self.get_busy_interval();
         }
     }
 
     /// Returns whether members cannot reach the server, and asks them again if that is due.
+    /// One question is in flight at most, as each further one would open a socket of a busy observer.
     fn check_isolation(self: &Arc<Self>, find_observers: impl Fn() -> Option<Observers>) -> bool {
+        let interval = ISOLATION_INTERVAL + self.get_busy_interval();
         let mut health = self.lock_health();
-        let age = (health.isolation_checked_at).map_or(Duration::MAX, |time| time.elapsed());
-        if age > 4 * ISOLATION_INTERVAL {
-            health.isolation_report_count = 0;
-        }
-        let is_isolated = health.isolation_report_count >= MIN_ISOLATION_REPORT_COUNT;
-        if age > ISOLATION_INTERVAL {
-            health.isolation_checked_at = Some(Instant::now());
-            drop(health);
-            if let Some((observers, server)) = find_observers().zip(Some(self.clone())) {
-                tokio::spawn(timeout(PING_TIMEOUT, async move {
-                    let is_silent = observers.ask_observer(&observers.servers[0]).await;
-                    let count = &mut server.lock_health().isolation_report_count;
-                    *count = if is_silent {
-                        count.saturating_add(1)
-                    } else {
-                        0
-                    };
-                }));
+        let is_due = match health.isolation_check {
+            None => true,
+            // The question's runtime may have been dropped.
+            Some((sent_at, None)) => sent_at.elapsed() > 2 * PING_TIMEOUT,
+            Some((sent_at, Some(ended_at))) => {
+                if ended_at.elapsed() > 4 * interval {
+                    health.isolation_report_count = 0;
+                }
+                sent_at.elapsed() > interval.max(2 * (ended_at - sent_at))
             }
+        };
+        let is_isolated = health.isolation_report_count >= MIN_ISOLATION_REPORT_COUNT;
+        if is_due {
+            let (server, sent_at) = (self.clone(), Instant::now());
+            health.isolation_check = Some((sent_at, None));
+            drop(health);
+            let observers = find_observers();
+            tokio::spawn(async move {
+                let is_silent = match observers {
+                    Some(observers) => observers.ask_observer(&observers.servers[0]).await,
+                    None => false,
+                };
+                let mut health = server.lock_health();
+                health.isolation_check = Some((sent_at, Some(Instant::now())));
+                health.isolation_report_count = match is_silent {
+                    true => health.isolation_report_count.saturating_add(1),
+                    false => 0,
+                };
+            });
         }
         is_isolated
     }
@@ -270,10 +319,8 @@ impl Server {
             let (mut health, delay) = (self.lock_health(), started_at.elapsed().min(MAX_JITTER));
             let cluster_id = headers.get(CLUSTER_HEADER).and_then(|id| id.to_str().ok());
             health.cluster_id = cluster_id.and_then(|id| u64::from_str_radix(id, 16).ok());
-            health.record_round_trip(delay);
-            if delay > health.get_jitter() {
-                health.longest_ping = Some((delay, Instant::now()));
-            }
+            // `Health` has one receiver.
+            health.record_ping(delay, verdict.receiver_count() > 1);
         }
         verdict.send_replace(Some(headers.is_some()));
     }
@@ -306,11 +353,69 @@ impl Server {
         };
         let ask = async |observer: &Arc<Self>| {
             while !observers.ask_observer(observer).await {
-                sleep(MIN_PING_INTERVAL).await;
+                sleep(MIN_PING_INTERVAL + self.get_busy_interval()).await;
             }
         };
         let questions =
             select_all((observers.servers.iter()).map(|observer| Box::pin(ask(observer))));
         _ = timeout(PARTITION_TIMEOUT + margin, questions).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    fn create_server(port: u16) -> Arc<Server> {
+        let origin = Origin {
+            host: "127.0.0.1".to_owned(),
+            port,
+            tls_name: None,
+        };
+        Arc::new(Server::new(origin, Arc::default()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn observer_that_does_not_answer_has_one_question_at_a_time() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let [server, observer] = [listener.local_addr().unwrap().port(); 2].map(create_server);
+        let question_count = Cell::new(0);
+        let find_observers = || {
+            question_count.set(question_count.get() + 1);
+            let servers = vec![observer.clone()];
+            Some(Observers {
+                member_id: 1,
+                servers,
+            })
+        };
+        for (duration, expected_count) in [(PING_TIMEOUT, 1), (2 * PING_TIMEOUT, 2)] {
+            for _ in 0..duration.div_duration_f64(MAX_PING_INTERVAL) as u32 {
+                assert!(!server.check_isolation(find_observers));
+                sleep(MAX_PING_INTERVAL).await;
+            }
+            assert_eq!(question_count.get(), expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pings_slow_down_only_while_awaited_ones_stay_late() {
+        let server = create_server(0);
+        let record_ping = |delay_ms, is_awaited| {
+            (server.lock_health()).record_ping(Duration::from_millis(delay_ms), is_awaited);
+            server.get_busy_interval().as_millis()
+        };
+        assert_eq!(record_ping(1, true), 0);
+        assert_eq!(record_ping(900, true), 0);
+        assert_eq!(record_ping(900, false), 0);
+        assert_eq!(record_ping(900, true), 1000);
+        assert_eq!(record_ping(1, true), 0);
+        assert_eq!(
+            [50, 50].map(|delay_ms| record_ping(delay_ms, true) / 100),
+            [0, 3]
+        );
+        sleep(BUSY_DELAY_VALIDITY).await;
+        assert_eq!(server.get_busy_interval(), Duration::ZERO);
     }
 }
