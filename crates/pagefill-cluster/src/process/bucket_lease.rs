@@ -77,6 +77,11 @@ impl BucketLease {
         (self.majority_lease.lock()).is_live(self.created_at.elapsed())
     }
 
+    /// Returns false if `renew_majority_lease` would write a token.
+    pub fn has_token(&self) -> bool {
+        self.majority_lease.lock().get_token().is_some()
+    }
+
     /// Writes the token of a process that has not registered yet.
     pub async fn put_first_token(&self, store: &Store, key: &str) -> Result<(), StoreError> {
         let token = store.put_nonce(key, Priority::Commit).await?;

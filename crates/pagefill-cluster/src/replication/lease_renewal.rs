@@ -9,7 +9,7 @@ use std::{
 };
 
 use derive_new::new;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
 use pagefill_format::TenantName;
 use pagefill_protocol::Event;
 use pagefill_runtime::add_jitter;
@@ -34,6 +34,7 @@ const MAX_LISTING_INTERVAL: Duration = Duration::from_millis(1400);
 /// Half of the time that `MAX_LISTING_INTERVAL` leaves for a listing.
 const FAST_LISTING_DURATION: Duration = Duration::from_millis(200);
 const TOKEN_READ_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_TOKEN_READ_COUNT: usize = 2;
 /// A notice that its process has not deleted in this time is deleted by another server.
 const NOTICE_RETENTION: Duration = Duration::from_secs(14 * 86_400);
 /// After this long without a lease a process may have missed a revocation, so it never votes again.
@@ -182,15 +183,31 @@ impl LeaseRenewal {
         }
     }
 
+    /// Reads overlap, so the lease lapses only if a read takes over 250 ms and the next over 100.
     pub async fn run_majority_lease(self: Arc<Self>) {
-        let key = format_token_key(self.process.identity.incarnation);
+        let (key, lease) = (
+            format_token_key(self.process.identity.incarnation),
+            &self.process.bucket_lease,
+        );
+        let (mut renewals, mut next_read) = (FuturesUnordered::new(), Instant::now());
         loop {
-            let next_read = Instant::now() + TOKEN_READ_INTERVAL;
-            if let Err(error) = self.process.bucket_lease.renew_majority_lease(&key).await {
-                tracing::warn!(%error, "cannot renew the majority lease");
-                sleep(MAX_LISTING_INTERVAL).await;
+            // A write of a new token overlaps nothing.
+            let max_count = if lease.has_token() {
+                MAX_TOKEN_READ_COUNT
+            } else {
+                1
+            };
+            tokio::select! {
+                biased;
+                Some(result) = renewals.next() => if let Err(error) = result {
+                    tracing::warn!(%error, "cannot renew the majority lease");
+                    next_read = Instant::now() + MAX_LISTING_INTERVAL;
+                },
+                () = sleep_until(next_read), if renewals.len() < max_count => {
+                    next_read = Instant::now() + TOKEN_READ_INTERVAL;
+                    renewals.push(lease.renew_majority_lease(&key));
+                }
             }
-            sleep_until(next_read).await;
         }
     }
 }

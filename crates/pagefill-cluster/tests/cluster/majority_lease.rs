@@ -148,6 +148,24 @@ async fn lapsed_majority_leases_neither_move_nor_slow_a_healthy_group() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn majority_leases_do_not_lapse_while_the_store_takes_over_half_their_duration() {
+    const GET_LATENCY: Duration = Duration::from_millis(240);
+    let cluster = Cluster::start(SERVER_COUNT, Durability::Bucket).await;
+    let ([_, witness], router) = select_members(&cluster, [0, 2]).await;
+    for store in cluster.network.stores.lock().values() {
+        store.config_mut(|config| config.wait_get_per_call = GET_LATENCY);
+    }
+    sleep(SETTLING_TIME).await;
+    cluster.crash_servers(&[witness]);
+    // Until the witness is replaced, each read needs the leases of the other two.
+    for _ in 0..25 {
+        let duration = measure_duration(async { cluster.count_rows(router).await.unwrap() }).await;
+        assert!(duration < STORE_LATENCY, "{duration:?}");
+        sleep(Duration::from_millis(40)).await;
+    }
+}
+
 async fn list_token_keys(store: &Store) -> Vec<String> {
     let mut keys = Vec::new();
     for prefix_index in 0..16 {
