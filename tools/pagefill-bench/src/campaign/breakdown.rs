@@ -26,7 +26,7 @@ type GetTime = fn(&Recovery) -> Option<f64>;
 type GetShare = fn(&MachineSample, &MachineSample) -> f64;
 
 const PHASES: [(&str, GetTime); 6] = [
-    ("request at its new server", |r| r.get_arrival_ms()),
+    ("detection", |r| r.get_arrival_ms()),
     ("first store request", |r| {
         let starts = r.answer.timeline.iter().map(|entry| entry.start_ms);
         starts.reduce(f64::min)
@@ -43,10 +43,12 @@ const PHASES: [(&str, GetTime); 6] = [
     }),
 ];
 
-const REQUEST_PARTS: [&str; 7] = [
+const REQUEST_PARTS: [&str; 9] = [
     "client, before sending",
-    "detection and routing",
-    "turn, vote or takeover",
+    "detection",
+    "earlier attempts and routing",
+    "takeover",
+    "scheduler queue and vote",
     "SQL and run-ahead",
     "pages from the store",
     "commit or lease",
@@ -101,9 +103,15 @@ impl<'a> Recovery<'a> {
         (self.answer.class.is_in_mix()).then(|| self.answer.sample.get_latency_ms())
     }
 
+    /// Returns when a request of the tenant was first passed to a survivor of its group.
     fn get_arrival_ms(&self) -> Option<f64> {
-        let (event, times) = self.find_request()?;
-        Some(event.time_ms - times.total_ms)
+        let starts = self.events.iter().filter_map(|event| match event.kind {
+            EventKind::Request(times) => Some(event.time_ms - times.total_ms),
+            EventKind::Reroute { call_ms } => Some(event.time_ms - call_ms),
+            EventKind::Takeover { .. } => None,
+        });
+        let interval = 0.0..self.answer.sample.latency_ms;
+        (starts.filter(|start| interval.contains(start))).reduce(f64::min)
     }
 
     fn find_status_ms(&self, predicate: fn(&StatusSample) -> bool) -> Option<f64> {
@@ -112,12 +120,25 @@ impl<'a> Recovery<'a> {
     }
 
     /// Divides the first answer's time into [`REQUEST_PARTS`].
-    fn divide_time(&self) -> Option<[f64; 7]> {
+    fn divide_time(&self) -> Option<[f64; REQUEST_PARTS.len()]> {
         let ((event, times), answer) = (self.find_request()?, self.answer);
         let sql_ms = times.sql_ms + times.run_ahead_ms;
+        let (arrival_ms, start_ms) = (self.get_arrival_ms()?, event.time_ms - times.total_ms);
+        // A request that has waited for a takeover starts again after it.
+        let takeover_ms = match self
+            .find_takeover()
+            .map(|event| (event.time_ms, &event.kind))
+        {
+            Some((end_ms, EventKind::Takeover { takeover_ms, .. })) => {
+                (end_ms.min(start_ms) - (end_ms - takeover_ms).max(arrival_ms)).max(0.0)
+            }
+            _ => 0.0,
+        };
         Some([
             answer.send_ms,
-            self.get_arrival_ms()? - answer.send_ms,
+            arrival_ms - answer.send_ms,
+            start_ms - arrival_ms - takeover_ms,
+            takeover_ms,
             // A standby fetches pages during its vote, so `before_sql_ms` would count them twice.
             times.total_ms - sql_ms - times.page_wait_ms - times.gate_ms,
             sql_ms,
@@ -253,7 +274,7 @@ impl<'a> Breakdown<'a> {
         let header = ["fastest 90%", "%", "slowest 10%", "%"];
         write_row(formatter, "correct answers of the mix, ms", header)?;
         for (index, name) in REQUEST_PARTS.iter().enumerate() {
-            let summarize = |parts: &[[f64; 7]]| {
+            let summarize = |parts: &[[f64; REQUEST_PARTS.len()]]| {
                 let sum: f64 = parts.iter().map(|part| part[index]).sum();
                 let total: f64 = parts.iter().flatten().sum();
                 [sum / parts.len() as f64, 100.0 * sum / total]
@@ -371,6 +392,14 @@ mod tests {
                 create_request("x", 400),
                 create_request("y", 149),
                 {
+                    "host": "a", "server": "a-0", "tenant": "y", "loss_number": 1, "time_ms": 30,
+                    "call_ms": 10,
+                },
+                {
+                    "host": "a", "server": "a-0", "tenant": "y", "loss_number": 1, "time_ms": 75,
+                    "takeover_ms": 45, "previous_owner": "c-0",
+                },
+                {
                     "host": "b", "server": "b-0", "tenant": "z", "loss_number": 1, "time_ms": 900,
                     "takeover_ms": 80, "previous_owner": "c-0",
                 },
@@ -383,8 +412,10 @@ mod tests {
     fn parts_of_an_answer_come_from_its_own_request() {
         let report = create_report();
         let recoveries = Breakdown::new(&report, &[1]).recoveries;
-        let expected = [3.0, 25.0, 13.0, 5.0, 50.0, 2.0, 2.0];
+        let expected = [3.0, 25.0, 0.0, 0.0, 13.0, 5.0, 50.0, 2.0, 2.0];
         assert_eq!(recoveries[0].divide_time(), Some(expected));
+        let expected = [3.0, 17.0, 14.0, 45.0, 13.0, 5.0, 50.0, 2.0, 1.0];
+        assert_eq!(recoveries[1].divide_time(), Some(expected));
         assert_eq!(recoveries[2].divide_time(), None);
     }
 

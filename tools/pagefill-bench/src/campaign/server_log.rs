@@ -36,6 +36,10 @@ pub struct RequestTimes {
 #[serde(untagged)]
 pub enum EventKind {
     Request(RequestTimes),
+    /// A router's call of a server other than the lost owner, whether that answered or asked for a takeover.
+    Reroute {
+        call_ms: f64,
+    },
     Takeover {
         takeover_ms: f64,
         previous_owner: String,
@@ -75,7 +79,8 @@ fn parse_event(line: &str, server: &str, traces: &[MachineTrace]) -> Option<Serv
         .rfind(|trace| trace.fault_unix_us <= unix_us)?;
     let time_ms = (unix_us - trace.fault_unix_us) as f64 / 1e3;
     let is_kept = match line.kind {
-        EventKind::Request(RequestTimes { total_ms, .. }) => {
+        EventKind::Request(RequestTimes { total_ms, .. })
+        | EventKind::Reroute { call_ms: total_ms } => {
             time_ms < END_LIMIT_MS
                 && (time_ms - total_ms < ARRIVAL_LIMIT_MS || total_ms >= SLOW_REQUEST_MS)
         }
@@ -129,6 +134,7 @@ mod tests {
             ("12.000", format_request(90), None),
             ("42.000", format_request(300), Some((2, 2000.0))),
             ("50.000", format_request(300), None),
+            ("40.100", r#""call_ms":70.5"#.to_owned(), Some((2, 100.0))),
             ("50.000", takeover, Some((2, 10_000.0))),
             ("40.100", r#""error":"timeout""#.to_owned(), None),
         ] {
