@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A main benchmark whose inputs do not decide its result](main-benchmark.md)
 - [Benchmark data that needs no reference copy](benchmark-data.md)
 - [600 servers under the main benchmark](fleet.md)
+- [Where the time goes at 600 servers](where-the-time-goes.md)
 - [Losing a rack on real machines](rack-loss.md)
 - [Cutting round trips to the dependency depth](round-trips.md)
 - [The bytes, rounds and CPU of a first answer](first-answer-cost.md)

@@ -85,3 +85,23 @@ Conditions that were not met: sizes up to 30 GB with a median of 1 GB, 1,000 sam
 1. Let a baseline fall quickly once the store is faster than it, or measure it apart from the server's own CPU delay.
 2. Cancel misses that no request waits for, and let fills and standby loads yield while requests wait for turns.
 3. Slow a waiting request's pings by the server's recent jitter. The first rehearsal had 2.3 pings for each request.
+
+## The runs with timelines
+[where-the-time-goes.md](where-the-time-goes.md) has their tables. They have the large run's command with these changes:
+
+```sh
+--log-requests --median-size 125MB --history 25 --history-timeout 130s --standby-timeout 110s --read-back-timeout 100s \
+--applications tracker:200MB,shop:200MB,chat:200MB,mail:200MB,tracker:500MB,shop:500MB,chat:500MB,mail:500MB,mail:1GB,mail:2500MB
+```
+
+There are 50 clients, two on each of 25 machines, as this network delays first packets among over 256 machines. Each host saves its report after each loss. The logs are on tmpfs.
+
+| Condition of the targets | Here |
+|---|---|
+| Sizes from 200 MB to 30 GB, with a median of 1 GB | 78% of 200 MB, 14% of 500 MB, 6% of 1 GB and 1.7% of 2.5 GB. Larger working sets would not load within the setup |
+| Owners with whole files, and loaded standbys | The disks hold only working sets. The setup ended after 9 minutes, with a third of the first rack's standbys not loaded |
+| 50% CPU before a rack's loss, and 40% before a zone's | See the tables. The machines' network and neighbours use more of it than the servers |
+| A held-out schema; the long-tailed store | Left out |
+| Fills to their end | Paused after 40 s |
+
+A campaign did not keep the time at which a request reached the standby, so a request that started again after a takeover seemed to have been detected late: 269 ms instead of 106. The routers' log lines now supply it.
