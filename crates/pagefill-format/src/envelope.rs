@@ -54,6 +54,14 @@ pub trait Envelope: Serialize + DeserializeOwned {
         ))
     }
 
+    /// Appends the result of `encode` to `bytes`, for a caller that reuses its buffer.
+    fn append_encoding(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        postcard::to_io(&(Self::MAGIC, Self::VERSION, self), &mut *bytes)
+            .expect("serializing to memory cannot fail");
+        bytes.extend(compute_checksum(&[&bytes[start..]]).to_le_bytes());
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         FormatError::split_checked(Self::NAME, bytes, MAGIC_BYTES + 1 + CHECKSUM_BYTES)?;
         let (content, checksum) = bytes

@@ -25,6 +25,7 @@ const BLOCK_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 8;
 /// A batch waits for one such step at most. Where allocation writes zeros, all steps take 50 ms or more.
 const RESERVATION_STEP_BYTES: u64 = 1 << 20;
+const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
 
 /// Consecutive entries of one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +94,16 @@ fn read_file(path: &Path) -> io::Result<(Option<FileId>, Vec<u8>)> {
     Ok((Some(get_file_id(&file)?), contents))
 }
 
+/// Replaces `bytes` with the length of `batch`, its encoding, and zeros up to a block boundary.
+fn encode_batch(batch: &Batch, bytes: &mut Vec<u8>) {
+    bytes.clear();
+    bytes.extend([0; LENGTH_BYTES]);
+    batch.append_encoding(bytes);
+    let body_length = (bytes.len() - LENGTH_BYTES) as u64;
+    bytes[..LENGTH_BYTES].copy_from_slice(&body_length.to_le_bytes());
+    bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+}
+
 /// Returns the valid batches of `log_id` in `contents`, current and stale.
 fn parse_batches(contents: &[u8], log_id: u64) -> Vec<Batch> {
     let parse_batch = |bytes: &[u8]| {
@@ -141,6 +152,8 @@ pub(super) struct LogFiles {
     reservation: Reservation,
     /// False until this process has synced the file at `active_index`, which the previous one may not have.
     is_active_synced: bool,
+    /// That of the last batch. A new one would cost a page fault for each block.
+    buffer: Vec<u8>,
 }
 
 impl LogFiles {
@@ -196,6 +209,7 @@ impl LogFiles {
             active: None,
             reservation: Reservation::NotStarted,
             is_active_synced: false,
+            buffer: Vec::new(),
         };
         let batches = batches.into_values().map(|(_, batch)| batch);
         (files, is_intact.then(|| batches.collect()))
@@ -295,13 +309,9 @@ impl LogFiles {
             incarnations,
             runs,
         };
-        let body = batch.encode();
-        let length = (LENGTH_BYTES + body.len()).next_multiple_of(BLOCK_BYTES);
-        let mut bytes = Vec::with_capacity(length);
-        bytes.extend((body.len() as u64).to_le_bytes());
-        bytes.extend_from_slice(&body);
-        bytes.resize(length, 0);
-        let length = length as u64;
+        let mut bytes = std::mem::take(&mut self.buffer);
+        encode_batch(&batch, &mut bytes);
+        let length = bytes.len() as u64;
         let (index, (file, offset, max_length)) = match active {
             Some(active) => (self.active_index, active),
             None => {
@@ -326,6 +336,9 @@ impl LogFiles {
             }
         };
         file.write_all_at(&bytes, offset)?;
+        if bytes.capacity() <= MAX_REUSED_BUFFER_BYTES {
+            self.buffer = bytes;
+        }
         file.sync_data()?;
         (self.active_index, self.active) = (index, Some((file, offset + length, max_length)));
         // The batch is durable without it.
