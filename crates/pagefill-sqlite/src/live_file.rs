@@ -304,12 +304,13 @@ impl LiveFile {
 
     /// Fails if a write that ends at `end_offset` grows the database further than its quota allows.
     fn check_size_quota(&mut self, end_offset: u64) -> Result<(), FileError> {
-        let access = self.write_access.as_ref();
+        let snapshot = &require_transaction(&mut self.transaction)?.snapshot;
+        let size_bytes = self.volume.page_size.to_byte_count(snapshot.page_count);
+        // Reading the quota locks the log's head, which every other request of the tenant needs too.
+        let access = (self.write_access.as_ref()).filter(|_| end_offset > size_bytes);
         let Some(quota_bytes) = access.and_then(WriteAccess::get_size_quota) else {
             return Ok(());
         };
-        let snapshot = &require_transaction(&mut self.transaction)?.snapshot;
-        let size_bytes = self.volume.page_size.to_byte_count(snapshot.page_count);
         let has_only_deletes = self.has_only_deletes.load(Relaxed);
         match end_offset > compute_size_limit(quota_bytes, size_bytes, has_only_deletes) {
             true => Err(FileError::QuotaExceeded(quota_bytes)),
