@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     fmt,
     hash::{BuildHasher, RandomState},
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -244,7 +245,8 @@ pub struct LogState {
     /// When `txid` was committed; never decreases.
     pub timestamp_ms: u64,
     pub is_deleted: bool,
-    pub ownership: Option<Ownership>,
+    /// Shared, since each request takes several routes from it.
+    pub ownership: Option<Arc<Ownership>>,
     /// Earlier owners that may still hold a read lease. No commit is submitted before they are settled.
     pub unfenced_groups: Vec<(Epoch, Ownership)>,
     pub history: VecDeque<EpochEnd>,
@@ -325,8 +327,8 @@ impl LogState {
         match &seal.successor {
             Successor::Owned(ownership) => {
                 self.unfenced_groups
-                    .extend(previous.map(|previous| (self.position.epoch, previous)));
-                self.ownership = Some(Ownership::clone(ownership));
+                    .extend(previous.map(|previous| (self.position.epoch, Arc::unwrap_or_clone(previous))));
+                self.ownership = Some(Ownership::clone(ownership).into());
             }
             Successor::Released => {}
             Successor::Deleted => self.is_deleted = true,

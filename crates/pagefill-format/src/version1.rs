@@ -105,7 +105,7 @@ impl From<LogState> for crate::LogState {
             txid: state.txid,
             timestamp_ms: state.timestamp_ms,
             is_deleted: state.is_deleted,
-            ownership: state.ownership.map(convert),
+            ownership: state.ownership.map(convert).map(Into::into),
             unfenced_groups: (state.unfenced_groups.into_iter())
                 .map(|(epoch, ownership)| (epoch, convert(ownership)))
                 .collect(),

@@ -80,7 +80,7 @@ impl From<&LogState> for Head {
             entry_count: state.entry_count,
             txid: state.txid,
             is_deleted: state.is_deleted,
-            group: state.ownership.as_ref().map(Group::from),
+            group: state.ownership.as_deref().map(Group::from),
             unfenced_groups: (state.unfenced_groups.iter())
                 .map(|(epoch, ownership)| (*epoch, ownership.into()))
                 .collect(),

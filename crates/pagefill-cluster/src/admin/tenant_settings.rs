@@ -116,7 +116,7 @@ impl TenantCommands {
                 .state
                 .clone();
             let groups =
-                (state.unfenced_groups.iter().map(|(_, group)| group)).chain(&state.ownership);
+                (state.unfenced_groups.iter().map(|(_, group)| group)).chain(state.ownership.as_deref());
             let mut voters: Vec<_> = groups.flat_map(Ownership::iter_members).cloned().collect();
             voters.retain(|voter| !confirmed.contains(voter));
             match (self.send_manifest_notices(tenant, &voters, &mut confirmed)).await {

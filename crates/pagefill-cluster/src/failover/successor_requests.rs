@@ -10,7 +10,7 @@ use std::{
 
 use derive_new::new;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefill_format::{Epoch, Ownership, TenantName};
+use pagefill_format::{Epoch, TenantName};
 use pagefill_runtime::add_jitter;
 use pagefill_storage::{Log, StorageError, TenantBucket, list_all_names};
 use pagefill_store::Priority;
@@ -140,7 +140,7 @@ impl SuccessorRequests {
         log.catch_up(window.into(), priority).await?;
         let state = &log.lock_head().state;
         let is_member = (state.ownership.iter())
-            .flat_map(Ownership::iter_members)
+            .flat_map(|group| group.iter_members())
             .any(|member| member.id == self.process.identity.id);
         Ok(
             (is_member && state.may_have_unshipped_tail())

@@ -1,5 +1,7 @@
 //! Who owns a tenant.
 
+use std::sync::Arc;
+
 use pagefill_format::{LogState, NodeIdentity, Ownership, Position, Txid};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +13,7 @@ pub(crate) struct Route {
     pub position: Position,
     /// A durable transaction.
     pub txid: Txid,
-    pub ownership: Option<Ownership>,
+    pub ownership: Option<Arc<Ownership>>,
 }
 
 impl From<&LogState> for Route {

@@ -280,7 +280,7 @@ impl GroupDriver {
             .iter()
             .map(|(_, ownership)| ownership);
         let members = unfenced_groups
-            .chain(&head.state.ownership)
+            .chain(head.state.ownership.as_deref())
             .flat_map(|ownership| ownership.iter_members());
         if !members.clone().eq(&state.members) {
             state.members = members.cloned().collect();

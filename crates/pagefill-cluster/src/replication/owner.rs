@@ -29,7 +29,7 @@ pub(crate) struct Owner {
     /// A successor may execute writes before the seal that begins this epoch has won.
     pub first_epoch: Epoch,
     /// The group that this seal names.
-    pub first_ownership: Option<Ownership>,
+    pub first_ownership: Option<Arc<Ownership>>,
     pub started_at: Instant,
     /// The server that owned the tenant before, and may come back with a fuller file.
     pub predecessor: Option<NodeIdentity>,
@@ -67,7 +67,7 @@ impl Replication {
         let txid = replica.volume.get_head_txid();
         let owner = Arc::new(Owner {
             first_epoch,
-            first_ownership,
+            first_ownership: first_ownership.map(Arc::new),
             started_at: Instant::now(),
             predecessor: predecessor.filter(|owner| owner.id != self.process.identity.id),
             write_access: WriteAccess::new(&replica.volume),

@@ -123,7 +123,7 @@ impl Replica {
     }
 
     pub fn get_peers(&self) -> GroupPeers {
-        (self.log.lock_head().state.ownership.as_ref())
+        (self.log.lock_head().state.ownership.as_deref())
             .map_or_else(GroupPeers::default, GroupPeers::from)
     }
 

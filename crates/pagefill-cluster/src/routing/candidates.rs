@@ -54,7 +54,7 @@ impl Router {
             .and_then(|_| self.routes.get_last_owned_route(tenant));
         let named: Vec<_> = (last_owned_route.as_ref().or(route))
             .into_iter()
-            .flat_map(|route| &route.ownership)
+            .flat_map(|route| route.ownership.as_deref())
             .flat_map(Ownership::iter_members)
             .cloned()
             .collect();
