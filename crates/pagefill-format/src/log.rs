@@ -326,8 +326,9 @@ impl LogState {
         let previous = self.ownership.take();
         match &seal.successor {
             Successor::Owned(ownership) => {
-                self.unfenced_groups
-                    .extend(previous.map(|previous| (self.position.epoch, Arc::unwrap_or_clone(previous))));
+                self.unfenced_groups.extend(
+                    previous.map(|previous| (self.position.epoch, Arc::unwrap_or_clone(previous))),
+                );
                 self.ownership = Some(Ownership::clone(ownership).into());
             }
             Successor::Released => {}

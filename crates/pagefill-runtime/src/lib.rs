@@ -1,6 +1,7 @@
 //! Concurrency primitives that know nothing of databases or clusters.
 
 mod byte_budget;
+mod caching_allocator;
 mod cpu_pressure;
 mod delay_control;
 mod fair_queue;
@@ -11,6 +12,7 @@ mod short_slice;
 mod single_flight;
 
 pub use byte_budget::{BudgetScope, ByteBudget, Reservation};
+pub use caching_allocator::{CachingAllocator, enable_block_cache};
 pub use cpu_pressure::CpuPressure;
 pub use delay_control::DelayControl;
 pub use fair_queue::{Capacity, Demand, FairQueue, LimitScope, TenantId};

@@ -15,7 +15,9 @@ use tokio::{runtime::Handle, task::JoinHandle};
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: it is the only instance.
+static ALLOCATOR: pagefill_runtime::CachingAllocator<mimalloc::MiMalloc> =
+    unsafe { pagefill_runtime::CachingAllocator::new(mimalloc::MiMalloc) };
 
 thread_local! {
     static COLLECTED_AT: Cell<Instant> = Cell::new(Instant::now());

@@ -98,7 +98,10 @@ impl ProcessOptions {
             builder.thread_stack_size(pagefill_sql::SQL_THREAD_STACK_BYTES);
             builder.on_thread_start(pagefill_runtime::request_default_slice);
             // Only worker threads park.
-            builder.on_thread_park(pagefill_runtime::request_short_slice);
+            builder.on_thread_park(|| {
+                pagefill_runtime::request_short_slice();
+                pagefill_runtime::enable_block_cache();
+            });
         }
         let runtime = builder
             .worker_threads(

@@ -115,8 +115,8 @@ impl TenantCommands {
                 .lock_head()
                 .state
                 .clone();
-            let groups =
-                (state.unfenced_groups.iter().map(|(_, group)| group)).chain(state.ownership.as_deref());
+            let groups = (state.unfenced_groups.iter().map(|(_, group)| group))
+                .chain(state.ownership.as_deref());
             let mut voters: Vec<_> = groups.flat_map(Ownership::iter_members).cloned().collect();
             voters.retain(|voter| !confirmed.contains(voter));
             match (self.send_manifest_notices(tenant, &voters, &mut confirmed)).await {

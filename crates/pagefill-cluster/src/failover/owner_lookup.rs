@@ -104,7 +104,9 @@ impl OwnerLookups {
             return Ok(reply);
         }
         // A router asks the witness only after the owner and the standby.
-        if let Some(group) = known_route.and_then(|route| route.ownership).map(Arc::unwrap_or_clone)
+        if let Some(group) = known_route
+            .and_then(|route| route.ownership)
+            .map(Arc::unwrap_or_clone)
             && let Some(standby) = group.standby
             && group.witness.as_ref() == Some(&self.process.identity)
         {

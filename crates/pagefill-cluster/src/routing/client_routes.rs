@@ -23,7 +23,10 @@ impl ClientRoutes {
     /// Returns the route of `tenant`, unless this server has none or its tag is `known_tag`.
     pub fn find_route(&self, tenant: &TenantName, known_tag: Option<RouteTag>) -> Option<Route> {
         let route = self.router.routes.get_route(tenant)?;
-        let group = route.ownership.iter().flat_map(|group| group.iter_members());
+        let group = route
+            .ownership
+            .iter()
+            .flat_map(|group| group.iter_members());
         let tag = RouteTag {
             cluster_id: self.cluster_id,
             epoch: route.position.epoch.get(),
