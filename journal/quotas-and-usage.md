@@ -79,6 +79,19 @@ SQLite counts the steps of full scans for free, and nothing else. `sqlite3_stmt_
 
 That run's 3,000 inserts, through all three servers, were reported as 3,000 requests and 3,000 rows.
 
+### The costliest statements
+
+| Question | Choice and reason |
+|---|---|
+| Reuse the predictor's sample and templates | No. It sees under 3% of a stable tenant's requests, in bursts, so it misses the rare slow report that an operator looks for. Its templates decode every value, and skip schema changes and statements with over 64 values. `compute_shape` shares only the lexer, and runs for every statement |
+| CPU time or execution time | Execution time. A thread's CPU clock costs 0.67 µs for each reading, and would hide waits for pages and locks. Misses are counted only for a whole request, so they are not listed |
+| Where | In each replica's memory: at most 2 × 100 shapes of 1 KiB, and nothing once it closes. In the usage records they would multiply the size of two writes a minute. The price is that a crash or a close loses them, so the report names each server's period |
+| Which shapes stay | Space-Saving, weighted by time. If the lowest total were simply replaced, a frequent cheap statement could never enter a full table |
+| Who sees them | Not a read-only admin token. SQLite takes `"text"` for a string if no column has that name, which the lexer cannot know |
+| Older servers | They answer the new message with an error, and the report names them |
+
+The added work for each statement (three clock readings, the shape and the update of a table of 100) takes 0.31 µs for a point read of 61 bytes, and 1.8 µs for an ORM's query of 766. That is the best of 200 optimized loops outside the server, with warm caches. A whole point read takes about 55 µs. The two were not compared end to end.
+
 ## Do the tests fail?
 
 | Removed | Failing tests |

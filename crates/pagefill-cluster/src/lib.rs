@@ -31,6 +31,7 @@ mod version;
 
 pub use admin::{
     servers::ServerCommands,
+    statement_usage::{StatementReport, StatementUsage},
     tenant_status::StatusReports,
     tenants::TenantCommands,
     usage::{TenantUsage, UsageOrder, UsageQuery, UsageReport, UsageReports},

@@ -24,7 +24,8 @@ use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::executor::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::lexer::ParsedStatement;
 use crate::{
-    Access, ClientProfile, Counters, FileFailure, Limits, OverdueCause, SchemaSource, StoredSql,
+    Access, ClientProfile, Counters, FileFailure, Limits, OverdueCause, SchemaSource,
+    StatementCost, StatementCosts, StoredSql,
 };
 
 pub struct Session {
@@ -43,6 +44,7 @@ pub struct Session {
     position: Position,
     /// The pipeline's successful writes whose transaction has not ended.
     uncommitted_writes: Vec<Position>,
+    statement_costs: StatementCosts,
 }
 
 impl Session {
@@ -64,6 +66,7 @@ impl Session {
             encoded_rows: None,
             position: Position::default(),
             uncommitted_writes: Vec::new(),
+            statement_costs: StatementCosts::default(),
         })
     }
 
@@ -133,6 +136,11 @@ impl Session {
     /// Returns the rows that statements have read and written since the previous call.
     pub fn take_row_counts(&mut self) -> RowCounts {
         self.executor.row_counts.take()
+    }
+
+    /// Returns the costs of the statements that have run since the previous call.
+    pub fn take_statement_costs(&mut self) -> StatementCosts {
+        std::mem::take(&mut self.statement_costs)
     }
 
     pub fn get_stored_sql(&self) -> StoredSql {
@@ -309,7 +317,15 @@ impl Session {
         stmt: &Stmt,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Changes, Error> {
+        let (started_at, earlier_rows) = (Instant::now(), self.executor.row_counts.take());
         let result = self.executor.run_statement(statement, stmt, sink);
+        let rows = self.executor.row_counts.get();
+        self.executor.row_counts.set(RowCounts {
+            read_row_count: earlier_rows.read_row_count + rows.read_row_count,
+            written_row_count: earlier_rows.written_row_count + rows.written_row_count,
+        });
+        let cost = StatementCost::new(statement.sql, started_at.elapsed(), rows);
+        self.statement_costs.add_cost(cost);
         if !self.is_in_transaction() {
             self.uncommitted_writes.clear();
             if let Err(error) = &result {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
-use pagefill_cluster::{TenantStatus, TenantUsage, UsageOrder, UsageReport};
+use pagefill_cluster::{StatementReport, TenantStatus, TenantUsage, UsageOrder, UsageReport};
 use pagefill_format::{CpuQuota, TenantName};
 use pagefill_storage::TenantSize;
 use reqwest::Method;
@@ -77,7 +77,7 @@ impl QuotaArgs {
 
 #[derive(Args)]
 pub struct UsageArgs {
-    /// Show only this tenant
+    /// Show only this tenant, and its costliest statements
     tenant: Option<TenantName>,
 
     /// Column to sort by, highest first
@@ -92,7 +92,7 @@ pub struct UsageArgs {
     #[arg(long, value_name = "TIME")]
     until: Option<String>,
 
-    /// Number of tenants to show [default: 20, or all with --json]
+    /// Number of tenants or statements to show [default: 20, or all with --json]
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
 
@@ -122,12 +122,46 @@ fn format_row(usage: &TenantUsage) -> [String; 12] {
     ]
 }
 
+fn format_statements(report: &StatementReport) -> String {
+    let mut table = create_table([
+        "TOTAL_MS",
+        "RUNS",
+        "MEAN_MS",
+        "MAX_MS",
+        "ROWS_READ",
+        "ROWS_WRITTEN",
+        "STATEMENT",
+    ]);
+    table.add_rows(report.shapes.iter().map(|usage| {
+        [
+            format!("{:.1}", usage.total_ms),
+            usage.run_count.to_string(),
+            format!("{:.3}", usage.mean_ms),
+            format!("{:.1}", usage.max_ms),
+            usage.read_row_count.to_string(),
+            usage.written_row_count.to_string(),
+            // A quoted name may contain a terminal's escape sequence.
+            usage.shape.replace(char::is_control, " "),
+        ]
+    }));
+    let periods = (report.since_by_server.iter()).map(|(id, since)| format!("{id} since {since}"));
+    let mut text = match Vec::from_iter(periods).join(", and on ") {
+        periods if periods.is_empty() => "No server has reported recent statements.".to_owned(),
+        periods => format!("{}\nStatements that ran on {periods}.", table.trim_fmt()),
+    };
+    if !report.unreported_servers.is_empty() {
+        let node_ids = report.unreported_servers.join(", ");
+        text += &format!(" These servers did not answer, or run an older release: {node_ids}.");
+    }
+    text
+}
+
 impl UsageArgs {
     pub async fn run(self) -> Result<()> {
         let sort = self.sort.to_possible_value().expect("no order is hidden");
         let limit = (self.limit).or((!self.admin.json).then_some(DEFAULT_TABLE_ROW_COUNT));
         let query = [
-            ("tenant", self.tenant.map(|tenant| tenant.to_string())),
+            ("tenant", self.tenant.as_ref().map(ToString::to_string)),
             ("sort", Some(sort.get_name().to_owned())),
             ("since", self.since),
             ("until", self.until),
@@ -164,6 +198,11 @@ impl UsageArgs {
         if !report.unreported_servers.is_empty() {
             let node_ids = report.unreported_servers.join(", ");
             text += &format!(" The latest counts of these servers are missing: {node_ids}.");
+        }
+        if let Some(statements) = &report.statements {
+            text += &format!("\n\n{}", format_statements(statements));
+        } else if self.tenant.is_some() {
+            text += " Statements are not shown: the token is read-only, or the server runs an older release.";
         }
         print_result(self.admin.json, json!(report), text)
     }

@@ -7,6 +7,7 @@ mod provisioning;
 mod restore;
 pub(crate) mod servers;
 pub(crate) mod slow_server;
+pub(crate) mod statement_usage;
 mod tenant_list;
 mod tenant_settings;
 pub(crate) mod tenant_status;

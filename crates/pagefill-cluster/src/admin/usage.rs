@@ -8,13 +8,18 @@ use std::{
 };
 
 use derive_new::new;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{OptionFuture, join, join_all},
+    stream,
+};
 use pagefill_format::{TenantName, Usage};
 use pagefill_storage::{StorageError, TenantBucket, TenantSize, list_existing_tenants, read_usage};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
+    admin::statement_usage::{StatementReport, query_statements},
     error::RequestError,
     execution::metering::UsageMeter,
     membership::registry::Registry,
@@ -50,9 +55,12 @@ pub enum UsageOrder {
 pub struct UsageQuery {
     /// All tenants if absent.
     pub tenant: Option<TenantName>,
+    /// Applies only with a `tenant`.
+    pub includes_statements: bool,
     /// Unix times.
     pub range_ms: Range<u64>,
     pub order: UsageOrder,
+    /// The most tenants, and the most statements.
     pub limit: usize,
 }
 
@@ -82,6 +90,8 @@ pub struct UsageReport {
     /// Servers that did not store their counts on request, so that the latest may be missing.
     pub unreported_servers: Vec<String>,
     pub tenants: Vec<TenantUsage>,
+    /// Present in the report of one tenant, unless the token is read-only.
+    pub statements: Option<StatementReport>,
 }
 
 impl TenantUsage {
@@ -126,7 +136,7 @@ impl UsageOrder {
     }
 }
 
-fn format_time(unix_ms: u64) -> String {
+pub(super) fn format_time(unix_ms: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }
 
@@ -158,6 +168,15 @@ impl UsageReports {
         Ok(sizes.collect())
     }
 
+    pub(crate) fn report_statements(&self, tenant: &TenantName) -> Response {
+        let replica = self.replicas.find_replica(tenant);
+        let history = replica.and_then(|replica| replica.get_statement_history().list_costs());
+        history.map_or(Response::Done, |(age, costs)| {
+            let now_ms = self.process.store.get_unix_time_ms();
+            Response::StatementCosts(now_ms.saturating_sub(age.as_millis() as u64), costs)
+        })
+    }
+
     /// Reads the manifests of the tenants whose size no owner has reported.
     async fn read_missing_sizes(&self, tenants: &mut [TenantUsage]) -> Result<(), StorageError> {
         let reads = (tenants.iter_mut().filter(|usage| usage.size.is_none())).map(|usage| async {
@@ -176,7 +195,10 @@ impl UsageReports {
         let message = Message::ReportUsage(query.tenant.clone());
         let calls = (members.iter()).map(|member| self.peers.send_live(member, message.clone()));
         let (mut sizes, mut unreported_servers) = (HashMap::new(), Vec::new());
-        for (member, response) in members.iter().zip(join_all(calls).await) {
+        let statements = (query.tenant.as_ref().filter(|_| query.includes_statements))
+            .map(|tenant| query_statements(&self.peers, &members, tenant, query.limit));
+        let (responses, statements) = join(join_all(calls), OptionFuture::from(statements)).await;
+        for (member, response) in members.iter().zip(responses) {
             match response {
                 Ok(Response::TenantSizes(owned)) => sizes.extend(owned),
                 _ => unreported_servers.push(member.id.clone()),
@@ -219,6 +241,7 @@ impl UsageReports {
             tenant_count,
             unreported_servers,
             tenants,
+            statements,
         })
     }
 }

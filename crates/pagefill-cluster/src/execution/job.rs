@@ -200,7 +200,9 @@ impl Job {
                 guard,
             );
             let row_counts = connection.session.take_row_counts();
+            let costs = connection.session.take_statement_costs();
             if !execution.is_discarded {
+                self.replica.get_statement_history().add_costs(costs);
                 break (connection, execution, row_counts);
             }
             database.release_connection(connection);

@@ -15,6 +15,7 @@ mod request_handlers;
 mod scheduler;
 mod schema_change;
 mod sessions;
+mod statement_history;
 pub(crate) mod streams;
 mod waiter_limit;
 mod write_admission;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pagefill_format::{NodeIdentity, RequestId, TenantName, envelope::serialize_value};
 use pagefill_protocol::MemberId;
+use pagefill_sql::StatementCost;
 use pagefill_storage::TenantSize;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,8 @@ pub(crate) enum Message {
     CheckSpeed(Slowness),
     /// The requests of one member for several tenants. Version 3 lacks it.
     GroupBatch(MemberId, Vec<(TenantName, GroupRequest)>),
+    /// `Response::Done` says that the receiver has no statement of this tenant. Version 3 lacks it.
+    ReportStatements(TenantName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub(crate) enum Response {
     Challenge(u64),
     /// `None` for a request that failed.
     GroupBatch(Vec<Option<GroupReply>>),
+    /// With the Unix time of the first statement, in milliseconds.
+    StatementCosts(u64, Vec<StatementCost>),
 }
 
 impl Message {

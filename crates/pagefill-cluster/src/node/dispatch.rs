@@ -233,6 +233,7 @@ impl Node {
             }
             Message::ReportUsage(tenant) => (self.usage.report_usage(tenant.as_ref()).await)
                 .map_or_else(Response::from_error, Response::TenantSizes),
+            Message::ReportStatements(tenant) => self.usage.report_statements(&tenant),
             Message::RequestTenant {
                 target,
                 load,

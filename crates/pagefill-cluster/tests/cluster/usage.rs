@@ -54,6 +54,7 @@ async fn counts_older_than_a_minute_outlive_their_server() {
 
     let query = UsageQuery {
         tenant: None,
+        includes_statements: true,
         range_ms: 0..u64::MAX,
         order: UsageOrder::Cpu,
         limit: 1,
@@ -76,6 +77,7 @@ async fn cursor_or_dump_of_several_chunks_counts_as_one_request_with_its_rows() 
     let read_counts = async || {
         let query = UsageQuery {
             tenant: None,
+            includes_statements: true,
             range_ms: 0..u64::MAX,
             order: UsageOrder::Cpu,
             limit: 1,
@@ -138,6 +140,7 @@ async fn rows_count_once_if_the_tenant_has_no_owner() {
         }
         let query = UsageQuery {
             tenant: Some(tenant),
+            includes_statements: true,
             range_ms: 0..u64::MAX,
             order: UsageOrder::Cpu,
             limit: 1,
@@ -162,6 +165,7 @@ async fn list_and_usage_keep_a_recreated_tenant_after_a_late_delete() {
     store.delete(&keys, Priority::Commit).await.unwrap();
     let query = UsageQuery {
         tenant: None,
+        includes_statements: true,
         range_ms: 0..u64::MAX,
         order: UsageOrder::Cpu,
         limit: 1,

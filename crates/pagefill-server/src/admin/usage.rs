@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+use axum::Extension;
+use axum::http::HeaderMap;
 use axum::response::Response;
 use pagefill_cluster::{Node, UsageOrder, UsageQuery, UsageReport};
 use pagefill_format::TenantName;
@@ -12,7 +14,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::encode_large_json;
 use super::request::{AdminRequest, NoFields};
-use crate::{ApiError, TimeArgument};
+use crate::{ApiError, Authenticator, Permission, TimeArgument, get_bearer_token};
 
 const DEFAULT_SINCE: &str = "1h ago";
 
@@ -34,10 +36,14 @@ struct UsageParameters {
     limit: Option<usize>,
 }
 
-/// Ranks the tenants by their usage.
+/// Ranks the tenants by their usage. For one `tenant`, also ranks its statements, unless the token is read-only.
 #[utoipa::path(get, path = "/admin/v1/usage",
     params(UsageParameters), responses((status = 200, description = "Success", body = UsageReport)))]
-async fn get_usage(request: AdminRequest<NoFields, UsageParameters>) -> Result<Response, ApiError> {
+async fn get_usage(
+    Extension(authenticator): Extension<Authenticator>,
+    headers: HeaderMap,
+    request: AdminRequest<NoFields, UsageParameters>,
+) -> Result<Response, ApiError> {
     let (node, parameters) = (request.node, request.query);
     let now_ms = node.get_unix_time_ms();
     let parse_time = |name: &str, text: &str| {
@@ -56,7 +62,11 @@ async fn get_usage(request: AdminRequest<NoFields, UsageParameters>) -> Result<R
         let message = format!("since ({since}) must be earlier than until ({until})");
         return Err(ApiError::invalid_request(message));
     }
+    // Such a token can read no tenant, and a string in double quotes cannot be told from a name.
+    let token = get_bearer_token(&headers);
+    let is_read_only = (authenticator.authorize_admin(token, Permission::ReadWrite)).is_err();
     let query = UsageQuery {
+        includes_statements: !is_read_only,
         tenant: parameters.tenant,
         range_ms: since_ms..until_ms,
         order: parameters.sort,

@@ -166,6 +166,7 @@ async fn every_operation_matches_the_document() {
         ),
         ("", "GET tenants?limit=5&after=a", "", 200),
         ("", "GET usage?sort=size&limit=5", "", 200),
+        ("", "GET usage?tenant=acme", "", 200),
         ("fork", "DELETE tenants/{tenant}", "", 204),
         ("fork", "GET tenants/{tenant}/restore-points", "", 200),
         (

@@ -173,6 +173,13 @@ async fn tokens_are_enforced_over_tls_and_stay_out_of_logs_and_help() {
             "{sql}: {body}"
         );
     }
+    let usage = expect_success(build_admin("usage acme --key-file cluster.key")).await;
+    assert!(usage.contains("SELECT * FROM items"), "{usage}");
+    let usage = expect_success(build_admin(&format!("usage acme --token {monitor}"))).await;
+    assert!(
+        usage.contains("read-only") && !usage.contains("items"),
+        "{usage}"
+    );
 
     // A certificate without its key is refused, and the previous one stays.
     let renewed = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();

@@ -337,6 +337,65 @@ async fn usage_ranks_open_closed_and_deleted_tenants() {
 }
 
 #[tokio::test]
+async fn costliest_statements_are_listed_without_values_through_a_failover() {
+    const UPDATE_SHAPE: &str = "UPDATE items SET value = ? WHERE id % ? = ?";
+    const SLOW_SHAPE: &str = "WITH RECURSIVE n(i) AS (VALUES (?) UNION ALL SELECT i + ? FROM n LIMIT ?) SELECT max(i) FROM n";
+    let (_fixture, cluster) = start_with_tenants(3, "bucket").await;
+    let output = expect_success(build_command(&cluster, "usage idle")).await;
+    assert!(output.contains("No server has reported recent"), "{output}");
+    let (owner_index, client) = locate_owner(&cluster).await;
+    let owner_id = cluster.servers[owner_index].node_id.as_str();
+    let update_rows = async |run_count| {
+        for index in 0..run_count {
+            let sql = format!("UPDATE items SET value = 'secret{index}' WHERE id % 100 = {index}");
+            client.execute("acme", sql.as_str()).await.unwrap();
+        }
+    };
+    let get_update_counts = |report: &Value| {
+        let mut shapes = report["shapes"].as_array().unwrap().iter();
+        let usage = shapes.find(|usage| usage["shape"] == UPDATE_SHAPE).unwrap();
+        ["run_count", "read_row_count", "written_row_count"]
+            .map(|name| usage[name].as_u64().unwrap())
+    };
+    update_rows(20).await;
+    for server in &cluster.servers {
+        let report = expect_json(build_admin_command(server, &["usage", "acme", "--json"])).await;
+        assert_eq!(get_update_counts(&report["statements"]), [20, 20_000, 200]);
+        assert!(report["statements"]["since_by_server"][owner_id].is_string());
+        assert!(!report.to_string().contains("secret"), "{report}");
+    }
+
+    // The counts of the lost owner are gone, and the report no longer names it.
+    cluster.servers[owner_index].wipe().await.unwrap();
+    update_rows(5).await;
+    let report = run_json(&cluster, "usage acme").await["statements"].take();
+    assert_eq!(get_update_counts(&report), [5, 5000, 50]);
+    assert_eq!(report["since_by_server"][owner_id], Value::Null);
+
+    // Each statement of a transaction counts by itself, and a slow one outlasts 3,000 other shapes.
+    let mut stream = client.open_stream("acme");
+    stream.execute("BEGIN IMMEDIATE").await.unwrap();
+    let slow_sql = SLOW_SHAPE.replacen('?', "1", 2).replace('?', "3000000");
+    stream.execute(slow_sql.as_str()).await.unwrap();
+    for index in 0..3000 {
+        let sql = format!("SELECT id AS name{index} FROM items WHERE id = 1");
+        stream.execute(sql.as_str()).await.unwrap();
+    }
+    stream.close().await.unwrap();
+    let report = run_json(&cluster, "usage acme").await["statements"].take();
+    let shapes = report["shapes"].as_array().unwrap();
+    assert_eq!(shapes.len(), 100);
+    assert!(shapes.is_sorted_by_key(|usage| -usage["total_ms"].as_f64().unwrap()));
+    let table = expect_success(build_command(&cluster, "usage acme --limit 10")).await;
+    assert!(table.contains(SLOW_SHAPE), "{table}");
+    let lines = table
+        .lines()
+        .skip_while(|line| !line.starts_with("TOTAL_MS"));
+    assert_eq!(lines.count(), 12, "{table}");
+    assert_eq!(run_json(&cluster, "usage").await["statements"], Value::Null);
+}
+
+#[tokio::test]
 async fn invalid_quota_is_an_argument_error() {
     let fixture = Fixture::new().await;
     let cluster = fixture.start_cluster(1, &["--wal-size=16MiB"]).await;
