@@ -21,6 +21,10 @@ use crate::{
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INCOMING_COUNT: usize = 8;
+/// A server whose requests wait for the CPU asks for no tenant for this long.
+const BUSY_PAUSE: Duration = Duration::from_secs(5);
+/// It still asks for one at this interval, for the sake of servers that lack disk space.
+const BUSY_MOVE_INTERVAL: Duration = Duration::from_secs(60);
 /// How many servers may decline in one round.
 const MAX_REFUSAL_COUNT: usize = 3;
 /// A move is abandoned if the tenant's owner has not confirmed it for this long.
@@ -107,8 +111,8 @@ impl Balancer {
         *self.incoming_tenants.lock() = incoming;
     }
 
-    /// Asks for tenants until none is due or enough are on their way.
-    async fn request_tenants(&self, is_balancing: bool) {
+    /// Asks for tenants until none is due or `max_count` are on their way.
+    async fn request_tenants(&self, is_balancing: bool, max_count: usize) {
         let members = self.registry.get_members();
         let mut peers: Vec<_> = (self.peers.list_candidates(&members).into_iter())
             .filter(|candidate| candidate.liveness == Liveness::Alive)
@@ -118,9 +122,7 @@ impl Balancer {
         let loads = peers.iter().map(|(_, load)| *load).chain([own]);
         let mean_cost = is_balancing.then(|| compute_mean_cost(loads));
         let mut refusal_count = 0;
-        while refusal_count < MAX_REFUSAL_COUNT
-            && self.incoming_tenants.lock().len() < MAX_INCOMING_COUNT
-        {
+        while refusal_count < MAX_REFUSAL_COUNT && self.incoming_tenants.lock().len() < max_count {
             peers.retain(|(_, load)| is_move_due(*load, own, mean_cost));
             // At random, since all targets see the same sources.
             fastrand::shuffle(&mut peers);
@@ -152,11 +154,21 @@ impl Balancer {
         let interval = self.process.options.rebalance_interval;
         let compute_deadline = || Instant::now() + interval.mul_f64(1.0 + fastrand::f64() / 2.0);
         let mut balancing_due_at = compute_deadline();
+        let (mut paused_until, mut requested_at) = (Instant::now(), Instant::now());
         loop {
             sleep_until(self.process.get_next_tick(CHECK_INTERVAL)).await;
             let was_moving = !self.incoming_tenants.lock().is_empty();
             self.cancel_blocked_moves();
             self.forget_ended_moves();
+            if self.process.store.get_cpu_pressure().is_high() {
+                paused_until = Instant::now() + BUSY_PAUSE;
+            }
+            let max_count = match Instant::now() < paused_until {
+                true if requested_at.elapsed() < BUSY_MOVE_INTERVAL => continue,
+                true => 1,
+                false => MAX_INCOMING_COUNT,
+            };
+            requested_at = Instant::now();
             // A server that is recovering tenants of its own has no bandwidth to spare.
             let is_filling = || {
                 let owned = self.replicas.list_owners();
@@ -164,7 +176,7 @@ impl Balancer {
             };
             let is_balancing =
                 !interval.is_zero() && Instant::now() >= balancing_due_at && !is_filling();
-            self.request_tenants(is_balancing).await;
+            self.request_tenants(is_balancing, max_count).await;
             if is_balancing && !was_moving && self.incoming_tenants.lock().is_empty() {
                 balancing_due_at = compute_deadline();
             }

@@ -167,6 +167,13 @@ async fn send_profile(
     standby: NodeIdentity,
     selected: tokio::sync::oneshot::Sender<()>,
 ) -> bool {
+    (replica
+        .log
+        .bucket
+        .store
+        .get_cpu_pressure()
+        .wait_for_spare_cpu())
+    .await;
     replica.get_profile_state().is_current.store(true, Relaxed);
     let encode_profile = {
         let replica = replica.clone();

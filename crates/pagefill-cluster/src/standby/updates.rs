@@ -38,6 +38,27 @@ struct StandbyLink {
     last_batch: Instant,
     /// Until then a standby only votes, which needs no open tenant.
     load_due_at: Instant,
+    /// A task, since the updates that carry records must not wait for it.
+    cpu_wait: Option<AbortOnDropHandle<()>>,
+}
+
+impl StandbyLink {
+    /// Returns whether the standby's load may take a step now. Otherwise it queues for spare CPU.
+    fn try_admit_load(&mut self, replica: &Replica) -> bool {
+        let pressure = replica.log.bucket.store.get_cpu_pressure();
+        let is_admitted = match &self.cpu_wait {
+            Some(task) => task.is_finished(),
+            None => !pressure.is_high(),
+        };
+        if is_admitted {
+            self.cpu_wait = None;
+        } else if self.cpu_wait.is_none() {
+            let pressure = pressure.clone();
+            let task = tokio::spawn(async move { pressure.wait_for_spare_cpu().await });
+            self.cpu_wait = Some(AbortOnDropHandle::new(task));
+        }
+        is_admitted
+    }
 }
 
 impl Owner {
@@ -60,6 +81,9 @@ impl Owner {
         }
         if !replica.volume.has_unreported_hot_pages() {
             return (None, true);
+        }
+        if !link.try_admit_load(replica) {
+            return (None, false);
         }
         let volume = replica.volume.clone();
         let (batch, has_more) = run_blocking(move || volume.take_hot_page_batch()).await;
@@ -99,7 +123,12 @@ impl StandbyUpdates {
             replica.log.lock_head().manifest.revision,
         );
         let is_answering = self.peers.get_unresponsive_duration(&standby).is_zero();
-        if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
+        // The first update makes the standby open the tenant.
+        if is_answering
+            && planned_move.is_none()
+            && (Instant::now() < link.load_due_at
+                || link.last_update.is_none() && !link.try_admit_load(replica))
+        {
             return;
         }
         // The unstored entries of a replicated epoch share a record.
@@ -217,7 +246,7 @@ impl StandbyUpdates {
                 let poll_time = link.last_batch.max(link.load_due_at).elapsed();
                 sleep_until(Instant::now() + (poll_time / 4).min(HEARTBEAT_INTERVAL)).await;
             }
-            let interval = match is_busy {
+            let interval = match is_busy && link.cpu_wait.is_none() {
                 true => HOT_PAGE_INTERVAL,
                 false => UPDATE_INTERVAL,
             };
@@ -236,6 +265,7 @@ impl StandbyUpdates {
             last_update: None,
             last_batch: Instant::now(),
             load_due_at: Instant::now(),
+            cpu_wait: None,
         };
         // The source of a move has nothing to load, and a failed standby's replacement has had its delay.
         if owner.predecessor.is_some() && owner.predecessor != link.standby {

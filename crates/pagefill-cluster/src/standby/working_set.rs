@@ -18,7 +18,7 @@ use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
 use pagefill_storage::{BlockSource, LogCopy, LogSummary, run_blocking};
 use pagefill_store::Priority;
 use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -31,12 +31,16 @@ use crate::{
 
 /// An owner whose disk has stalled holds one of those reads for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// A busy owner delays a read by up to this, since the standby's timeout would send it to the bucket.
+const MAX_READ_DELAY: Duration = Duration::from_millis(500);
 /// The follower does not watch its owner while it waits for a copy of the log.
 const LOG_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A server reads selected pages at a fifth of 1 Gbit/s, for all its standbys together.
 const SELECTION_BYTES_PER_SECOND: f64 = 25e6;
 const SELECTION_BATCH_BYTES: usize = 256 << 10;
+/// Under CPU pressure a server reads one batch in this time, as the rest of a working set matters more.
+const BUSY_SELECTION_INTERVAL: Duration = Duration::from_secs(1);
 /// An incomplete owner may have the selected pages after one of these delays.
 const SELECTION_RETRY_SECONDS: [u64; 6] = [1, 2, 4, 8, 16, 32];
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -55,6 +59,8 @@ impl OwnerReader<'_> {
             &self.follower.peers,
             self.follower.peer_reads.acquire().await,
         );
+        let pressure = self.follower.process.store.get_cpu_pressure();
+        pressure.wait_for_spare_cpu().await;
         if self.has_failed.load(Relaxed) || peers.get_liveness(&self.owner) == Liveness::Dead {
             return None;
         }
@@ -179,6 +185,10 @@ impl Follower {
         let Some(replica) = self.replicas.find_replica(tenant) else {
             return Reply::Refused;
         };
+        if !matches!(read, WorkingSetRead::Log(_)) {
+            let pressure = self.process.store.get_cpu_pressure();
+            _ = timeout(MAX_READ_DELAY, pressure.wait_for_spare_cpu()).await;
+        }
         run_blocking(move || match read {
             WorkingSetRead::Blocks(layer_id, range) => {
                 (replica.volume.read_local_blocks(layer_id, range))
@@ -226,6 +236,9 @@ impl Follower {
         };
         for pages in batches {
             let _turn = self.selection_reads.lock().await;
+            if self.process.store.get_cpu_pressure().is_high() {
+                sleep(BUSY_SELECTION_INTERVAL).await;
+            }
             let (started_at, initial_count) = (Instant::now(), volume.count_present_pages());
             if volume.copy_peer_pages(&reader, &pages).await.is_err()
                 || reader.has_failed.load(Relaxed)
