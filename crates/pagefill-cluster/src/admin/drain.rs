@@ -1,6 +1,6 @@
 //! Moves every tenant off this server.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use derive_new::new;
 use futures::{StreamExt, future::join_all, stream};
@@ -44,6 +44,12 @@ impl Drain {
         replica: &Arc<Replica>,
         owner: &Owner,
     ) -> Result<(), RequestError> {
+        if self.process.is_slow.load(Relaxed)
+            && self.process.speed_probe.history.lock().lacks_cpu()
+            && self.handovers.abandon_tenant(owner, replica).await
+        {
+            return Ok(());
+        }
         if let Some(successor) = self.store_access.choose_drain_successor(replica).await
             && self
                 .handovers

@@ -30,9 +30,11 @@ impl SlowServerWatch {
             return false;
         };
         let peers = self.peers.registry.sample_peers(SAMPLED_PEER_COUNT);
+        // This server may read the replies late, which must not end its shedding.
+        let reply_timeout = FAILURE_TIMEOUT * if is_shedding { 5 } else { 1 };
         let ask_peer = |peer| {
             timeout(
-                FAILURE_TIMEOUT,
+                reply_timeout,
                 self.peers.send(peer, Message::CheckSpeed(slowness)),
             )
         };

@@ -208,6 +208,19 @@ impl Handovers {
         }
     }
 
+    /// Has the standby take over as after a failure, which costs this server one call. Writes in
+    /// flight are retried there. Returns false if a transaction is open, or the standby declines.
+    pub async fn abandon_tenant(&self, owner: &Owner, replica: &Replica) -> bool {
+        let route = replica.get_route();
+        match route.get_standby() {
+            Some(standby) if !owner.get_sessions().streams.has_open_transaction() => (self
+                .request_succession(replica, owner.get_epoch(), standby)
+                .await)
+                .is_ok(),
+            _ => false,
+        }
+    }
+
     /// Steps down, and ends the epoch with a seal that names no owner. The caller has quiesced.
     ///
     /// With `expected_epoch`, the seal is sent in no other epoch. With the `lease` of a request, it
