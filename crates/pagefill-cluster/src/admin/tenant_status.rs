@@ -276,6 +276,7 @@ impl StatusReports {
         let route = replica.get_route();
         let standby = owner.standby_feed.standby.lock().clone();
         let standby_has_hot_pages = standby.as_ref().is_some_and(|state| state.has_hot_pages);
+        let standby_bytes = standby.as_ref().map_or(0, |state| state.report.disk_bytes);
         let standby = standby.filter(StandbyState::is_loaded);
         TenantStatus {
             owner: Some(self.process.identity.id.clone()),
@@ -284,7 +285,7 @@ impl StatusReports {
                 .ownership
                 .as_ref()
                 .and_then(|ownership| Some(ownership.witness.as_ref()?.id.clone())),
-            standby_bytes: standby.as_ref().map_or(0, |state| state.report.disk_bytes),
+            standby_bytes,
             standby: standby.map(|state| state.identity.id),
             standby_has_hot_pages,
             state: if volume.is_complete {

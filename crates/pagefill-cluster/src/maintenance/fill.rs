@@ -34,6 +34,12 @@ pub(crate) struct Fill {
     has_working_set: watch::Sender<bool>,
 }
 
+impl Fill {
+    pub fn has_working_set(&self) -> bool {
+        *self.has_working_set.borrow()
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct FillState {
     pub pages_per_second: f64,

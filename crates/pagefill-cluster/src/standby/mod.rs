@@ -38,6 +38,9 @@ pub(crate) struct Follower {
     takeovers: Arc<Takeovers>,
     #[new(value = "Semaphore::new(MAX_PEER_READ_COUNT)")]
     peer_reads: Semaphore,
+    /// Precedes `peer_reads` for all but a standby's first reads, which thus wait for only this many others.
+    #[new(value = "Semaphore::new(MAX_PEER_READ_COUNT)")]
+    late_peer_reads: Semaphore,
     /// Held for each read of selected pages and the pause after it.
     #[new(default)]
     selection_reads: tokio::sync::Mutex<()>,

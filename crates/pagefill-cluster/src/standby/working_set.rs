@@ -4,7 +4,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -33,6 +33,12 @@ use crate::{
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A busy owner delays a read by up to this, since the standby's timeout would send it to the bucket.
 const MAX_READ_DELAY: Duration = Duration::from_millis(500);
+/// A standby waits this long for what its owner is still downloading, so the store sends it only once.
+const OWNER_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const OWNER_LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A standby has one early read for this much of its budget. Those cover about its page indexes and
+/// interior pages, which come first and save the most round trips for their size.
+const BUDGET_BYTES_PER_EARLY_READ: u64 = 1 << 20;
 /// The follower does not watch its owner while it waits for a copy of the log.
 const LOG_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
@@ -51,16 +57,40 @@ struct OwnerReader<'a> {
     tenant: &'a TenantName,
     owner: NodeIdentity,
     has_failed: AtomicBool,
+    /// Until then it waits for what the owner is still downloading.
+    wait_deadline: Instant,
+    /// How many more of its reads go before those of standbys that have had as many.
+    early_read_count: AtomicU64,
 }
 
 impl OwnerReader<'_> {
     async fn send_read(&self, read: WorkingSetRead) -> Option<Reply> {
-        let (peers, _permit) = (
-            &self.follower.peers,
-            self.follower.peer_reads.acquire().await,
-        );
-        let pressure = self.follower.process.store.get_cpu_pressure();
-        pressure.wait_for_spare_cpu().await;
+        let take_read = |count: u64| count.checked_sub(1);
+        let is_early = (self
+            .early_read_count
+            .fetch_update(Relaxed, Relaxed, take_read))
+        .is_ok();
+        loop {
+            match self.call_owner(read.clone(), is_early).await? {
+                Reply::Interrupted if Instant::now() < self.wait_deadline => {
+                    sleep(OWNER_LOAD_POLL_INTERVAL).await
+                }
+                reply => return Some(reply),
+            }
+        }
+    }
+
+    async fn call_owner(&self, read: WorkingSetRead, is_early: bool) -> Option<Reply> {
+        let Follower {
+            process,
+            peers,
+            peer_reads,
+            late_peer_reads,
+            ..
+        } = self.follower;
+        let _late_permit = OptionFuture::from((!is_early).then(|| late_peer_reads.acquire())).await;
+        let _permit = peer_reads.acquire().await;
+        process.store.get_cpu_pressure().wait_for_spare_cpu().await;
         if self.has_failed.load(Relaxed) || peers.get_liveness(&self.owner) == Liveness::Dead {
             return None;
         }
@@ -180,7 +210,8 @@ impl Follower {
         tokio::select! { biased; never = renew_timeouts => never, result = load => result }
     }
 
-    /// Answers from this server's disk, and never makes a store request.
+    /// Answers from this server's disk, and never makes a store request. `Reply::Interrupted` means
+    /// that it lacks a part, and is still downloading its own working set.
     pub async fn read_working_set(&self, tenant: &TenantName, read: WorkingSetRead) -> Reply {
         let Some(replica) = self.replicas.find_replica(tenant) else {
             return Reply::Refused;
@@ -189,14 +220,31 @@ impl Follower {
             let pressure = self.process.store.get_cpu_pressure();
             _ = timeout(MAX_READ_DELAY, pressure.wait_for_spare_cpu()).await;
         }
+        let is_loading = !replica.volume.has_disk_error()
+            && replica.volume.count_missing_pages() > 0
+            && replica.get_owner().is_some_and(|owner| {
+                !owner.get_fill().has_working_set() && !owner.standby_feed.is_move_planned()
+            });
         run_blocking(move || match read {
             WorkingSetRead::Blocks(layer_id, range) => {
-                (replica.volume.read_local_blocks(layer_id, range))
-                    .inspect(|bytes| record_sent_bytes(bytes.len()))
-                    .map_or(Reply::Refused, Reply::Blocks)
+                match replica.volume.read_local_blocks(layer_id, range) {
+                    Some(bytes) => {
+                        record_sent_bytes(bytes.len());
+                        Reply::Blocks(bytes)
+                    }
+                    None if is_loading => Reply::Interrupted,
+                    None => Reply::Refused,
+                }
             }
             WorkingSetRead::Pages(page_numbers) => {
+                let expected_bytes = replica
+                    .volume
+                    .page_size
+                    .to_byte_count(page_numbers.len() as u64);
                 let batch = replica.volume.read_page_batch(page_numbers);
+                if is_loading && (batch.count_bytes() as u64) < expected_bytes {
+                    return Reply::Interrupted;
+                }
                 record_sent_bytes(batch.count_bytes());
                 Reply::Pages(batch)
             }
@@ -205,21 +253,29 @@ impl Follower {
         .await
     }
 
+    /// Returns a reader that neither waits for the owner nor has early reads.
     fn create_owner_reader<'a>(&'a self, replica: &'a Replica) -> Option<OwnerReader<'a>> {
         Some(OwnerReader {
             follower: self,
             tenant: &replica.tenant,
             owner: replica.get_route().get_owner()?.clone(),
             has_failed: false.into(),
+            wait_deadline: Instant::now(),
+            early_read_count: 0.into(),
         })
     }
 
     /// Brings the working set up to date, from the owner as far as it has it.
     pub(super) async fn maintain_working_set(&self, replica: &Replica) -> Result<(), VolumeError> {
-        if replica.volume.get_standby_budget() == 0 {
+        let budget_bytes = replica.volume.get_standby_budget();
+        if budget_bytes == 0 {
             return Ok(());
         }
-        let reader = self.create_owner_reader(replica);
+        let reader = self.create_owner_reader(replica).map(|reader| OwnerReader {
+            wait_deadline: Instant::now() + OWNER_LOAD_TIMEOUT,
+            early_read_count: (budget_bytes / BUDGET_BYTES_PER_EARLY_READ).into(),
+            ..reader
+        });
         let peer = reader.as_ref().map(|reader| reader as _);
         replica.volume.maintain_working_set_from(peer).await
     }
