@@ -104,13 +104,11 @@ impl OwnerLookups {
             return Ok(reply);
         }
         // A router asks the witness only after the owner and the standby.
-        if let Some(group) = known_route
-            .and_then(|route| route.ownership)
-            .map(Arc::unwrap_or_clone)
-            && let Some(standby) = group.standby
-            && group.witness.as_ref() == Some(&self.process.identity)
+        if let Some(members) = self
+            .replication
+            .find_witnessed_members(known_route.as_ref())
         {
-            self.replication.prepare_fence([group.owner, standby]);
+            self.replication.prepare_fence(members);
         }
         let _open_admission = self.admit_open(tenant).await?;
         let open = || self.replication.open_replica(tenant, Priority::Urgent);

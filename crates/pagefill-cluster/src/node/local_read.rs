@@ -3,7 +3,7 @@
 use std::{panic::AssertUnwindSafe, pin::pin};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::TenantName;
 use pagefill_sql::Intent;
 use tokio::time::Instant;
@@ -31,8 +31,23 @@ impl Node {
     ) -> Result<Reply, RequestError> {
         let (arrived_at, is_spool_read) = (Instant::now(), is_spool_read(&pipeline));
         let deadline = pipeline.grant.deadline;
+        // A witness alone can confirm no read, so the takeover need not wait for the open and a vote's timeout.
+        let members = (self
+            .replication
+            .find_witnessed_members(known_route.as_ref()))
+        .filter(|_| self.replicas.find_owner(tenant).is_none());
+        let has_lost_group = OptionFuture::from(members.map(|members| {
+            Box::pin(async move { self.replication.have_both_failed(&members).await })
+        }));
         // Pinned here, as each future that took it by value would hold a copy.
         let read = pin!(self.executor.handle_read(tenant, pipeline, known_route));
+        let read = pin!(async {
+            tokio::select! {
+                biased;
+                result = read => result,
+                Some(true) = has_lost_group => Ok(Reply::NeedsOwner),
+            }
+        });
         let result =
             run_until_deadline(deadline, pin!(self.replication.run_with_store(read))).await;
         let result = result.unwrap_or_else(|| Err(report_missed_deadline()));

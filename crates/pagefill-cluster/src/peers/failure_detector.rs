@@ -153,7 +153,8 @@ impl FailureDetector {
         unresponsive_duration: Duration,
         now: Instant,
     ) {
-        if !unresponsive_duration.is_zero() {
+        // A peer that has been `Dead` had an outage, which no margin would have covered.
+        if !unresponsive_duration.is_zero() && unresponsive_duration < FAILURE_TIMEOUT {
             self.record_reply_delay(unresponsive_duration, now);
         }
         let health = self.peers.entry(peer).or_default();
@@ -256,6 +257,13 @@ mod tests {
         assert!(!detector.record_unresponsive_duration(PEER, 43 * MILLISECOND, now));
         let later = now + JITTER_HALF_LIFE;
         assert_eq!(detector.get_takeover_timeout(later), 65 * MILLISECOND);
+    }
+
+    #[test]
+    fn reply_after_an_outage_leaves_the_margin() {
+        let (mut detector, now) = (FailureDetector::default(), Instant::now());
+        detector.record_reply(PEER, Load::default(), FAILURE_TIMEOUT, now);
+        assert_eq!(detector.get_jitter_margin(now), Duration::ZERO);
     }
 
     #[test]

@@ -12,7 +12,11 @@ use pagefill_store::Priority;
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::timeout};
 
-use crate::{message::Payload, process::bucket_lease::format_token_key, replication::Replication};
+use crate::{
+    message::{Payload, route::Route},
+    process::bucket_lease::format_token_key,
+    replication::Replication,
+};
 
 /// An earlier server votes under its bucket lease alone.
 const FIRST_VERSION_WITH_TOKEN: u32 = 4;
@@ -67,14 +71,27 @@ impl Replication {
         })
     }
 
+    /// Returns the owner and the standby of `route`, if this server is its witness.
+    pub fn find_witnessed_members(&self, route: Option<&Route>) -> Option<[NodeIdentity; 2]> {
+        let group = route?.ownership.as_ref()?;
+        let standby = (group.standby.as_ref())
+            .filter(|_| group.witness.as_ref() == Some(&self.process.identity))?;
+        Some([group.owner.clone(), standby.clone()])
+    }
+
+    /// Pings both `members`, and returns whether both have an outage.
+    pub async fn have_both_failed(&self, members: &[NodeIdentity; 2]) -> bool {
+        let peers = &self.peers;
+        let probe = |member| peers.probe_for_outage(member, peers.get_takeover_timeout(), None);
+        (join_all(members.iter().map(probe)).await.iter()).all(Option::is_none)
+    }
+
     /// Suspends the other two `members` of a group if neither answers a ping, so that their leases
     /// run out while this server opens the tenant and seals the epoch.
     pub fn prepare_fence(self: &Arc<Self>, members: [NodeIdentity; 2]) {
         let replication = self.clone();
         self.process.spawn(async move {
-            let peers = &replication.peers;
-            let probe = |member| peers.probe_for_outage(member, peers.get_takeover_timeout(), None);
-            if (join_all(members.iter().map(probe)).await.iter()).all(Option::is_none) {
+            if replication.have_both_failed(&members).await {
                 join_all((members.iter()).map(|member| replication.suspend_member(member))).await;
             }
         });
