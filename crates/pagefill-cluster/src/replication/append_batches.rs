@@ -83,8 +83,14 @@ pub(super) struct AppendBatches {
 
 impl AppendBatches {
     /// Returns the recent mean time of the batches that wait for no disk, over all peers.
-    pub fn get_round_trip(&self) -> Duration {
+    fn get_round_trip(&self) -> Duration {
         Duration::from_micros(self.mean_round_trip_us.load(Relaxed))
+    }
+
+    /// Like `get_round_trip`, whose mean rises too slowly when a failover saturates this server.
+    /// A call waits `task_delay` to start, to be sent and to have its reply read.
+    pub fn estimate_round_trip(&self, task_delay: Duration) -> Duration {
+        (self.get_round_trip()).max(MAX_ROUND_TRIP.min(3 * task_delay))
     }
 
     fn record_round_trip(&self, round_trip: Duration) {
