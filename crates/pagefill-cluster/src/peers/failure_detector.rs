@@ -20,6 +20,8 @@ const MAX_JITTER: Duration = Duration::from_millis(250);
 /// One stall raises the margin to this at most. A write fetches its pages meanwhile, so it loses little.
 const MAX_SINGLE_STALL_JITTER: Duration = Duration::from_millis(40);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
+/// The pause after a refused connection is a quarter of the time since the peer failed, up to this.
+const MAX_REFUSAL_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PeerHealth {
@@ -29,6 +31,8 @@ pub(crate) struct PeerHealth {
     /// What the peer last reported.
     pub load: Option<Load>,
     pub failing_since: Option<Instant>,
+    /// Until then a call fails without a connection attempt.
+    backoff_end: Option<Instant>,
     /// The moving mean of its round trips, which one stall hardly moves.
     mean_round_trip: Duration,
     is_pinging: bool,
@@ -42,6 +46,10 @@ impl PeerHealth {
     /// A busy server reads the outcome of a ping late, when the next one may be slightly overdue.
     pub fn get_load_unless_unresponsive(&self, threshold: Duration) -> Option<Load> {
         self.load.filter(|_| self.unresponsive_duration < threshold)
+    }
+
+    pub fn is_backing_off(&self, now: Instant) -> bool {
+        self.backoff_end.is_some_and(|end| now < end)
     }
 
     pub fn get_liveness(&self) -> Liveness {
@@ -164,7 +172,15 @@ impl FailureDetector {
         let max_sample = (3 * health.mean_round_trip).max(MAX_SUSPICION_TIMEOUT);
         health.mean_round_trip = (7 * health.mean_round_trip + round_trip.min(max_sample)) / 8;
         (health.unresponsive_duration, health.load) = (Duration::ZERO, Some(load));
-        (health.failing_since, health.is_reported) = (None, false);
+        (health.failing_since, health.backoff_end, health.is_reported) = (None, None, false);
+    }
+
+    /// Records that `peer` has refused a connection, which counts only once its pings have failed.
+    pub fn record_refusal(&mut self, peer: u64, now: Instant) {
+        if let Some(health) = self.peers.get_mut(&peer) {
+            let compute_end = |since: Instant| now + MAX_REFUSAL_BACKOFF.min((now - since) / 4);
+            health.backoff_end = health.failing_since.map(compute_end);
+        }
     }
 
     pub fn end_ping(&mut self, peer: u64) {
@@ -257,6 +273,26 @@ mod tests {
         assert!(!detector.record_unresponsive_duration(PEER, 43 * MILLISECOND, now));
         let later = now + JITTER_HALF_LIFE;
         assert_eq!(detector.get_takeover_timeout(later), 65 * MILLISECOND);
+    }
+
+    #[test]
+    fn backoff_after_a_refusal_grows_with_the_failure_and_ends_with_a_reply() {
+        let (mut detector, failed_at) = (FailureDetector::default(), Instant::now());
+        detector.record_refusal(PEER, failed_at);
+        assert!(!detector.get_health(PEER).is_backing_off(failed_at));
+        detector.record_unresponsive_duration(PEER, Duration::MAX, failed_at);
+        for (age_ms, expected_ms) in [(40, 10), (60_000, 1000)] {
+            let now = failed_at + age_ms * MILLISECOND;
+            detector.record_refusal(PEER, now);
+            let is_backing_off =
+                |ms| (detector.get_health(PEER)).is_backing_off(now + ms * MILLISECOND);
+            assert_eq!(
+                [expected_ms - 1, expected_ms].map(is_backing_off),
+                [true, false]
+            );
+        }
+        detector.record_reply(PEER, Load::default(), Duration::ZERO, failed_at);
+        assert!(!detector.get_health(PEER).is_backing_off(failed_at));
     }
 
     #[test]

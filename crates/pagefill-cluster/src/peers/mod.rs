@@ -108,7 +108,19 @@ impl Peers {
         };
         loop {
             let bytes = encode_request(header, message, fields);
-            let bytes = self.transport.call(&peer.address, lane, bytes).await?;
+            let sent_at = Instant::now();
+            // Every tenant of a crashed server would otherwise connect to it again and again.
+            if self.get_health(peer).is_backing_off(sent_at) {
+                return Err(CallError::NotSent);
+            }
+            let result = self.transport.call(&peer.address, lane, bytes).await;
+            // A connection that has timed out has had its pause.
+            if matches!(result, Err(CallError::NotSent)) && sent_at.elapsed() < FAILURE_TIMEOUT {
+                self.update_health(peer, |detector, now| {
+                    detector.record_refusal(peer.incarnation, now)
+                });
+            }
+            let bytes = result?;
             let (result, lease_clock) =
                 decode_response(header.version, &bytes).map_err(|_| CallError::Lost)?;
             match result {

@@ -41,7 +41,7 @@ pub(super) struct Detection {
 }
 
 impl Peers {
-    fn get_health(&self, peer: &NodeIdentity) -> PeerHealth {
+    pub(super) fn get_health(&self, peer: &NodeIdentity) -> PeerHealth {
         self.detection.lock().detector.get_health(peer.incarnation)
     }
 

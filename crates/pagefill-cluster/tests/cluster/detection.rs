@@ -85,6 +85,27 @@ impl Fixture {
 }
 
 #[tokio::test(start_paused = true)]
+async fn crashed_server_gets_few_connection_attempts() {
+    let cluster = crate::crashes::Cluster::start(6, pagefill_format::Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.crash_servers(&[owner]);
+    (cluster.network.nodes.lock()).remove(&cluster.processes[owner].address);
+    let servers = &cluster.get_node((owner + 1) % 6).servers;
+    let count_refusals =
+        || (cluster.network.refusal_count).load(std::sync::atomic::Ordering::Relaxed);
+    let mut counts = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..500 {
+            servers.list_nodes().await.unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+        counts.push(count_refusals());
+    }
+    // Five servers make at most one attempt a second each.
+    assert!((1..=30).contains(&(counts[1] - counts[0])), "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn standby_whose_own_link_stalls_leaves_the_tenant_with_its_owner() {
     for stall_ms in [40, 60, 150, 380] {
         let fixture = Fixture::start().await;

@@ -3,7 +3,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -33,6 +36,8 @@ pub struct Network {
     pub nodes: Mutex<BTreeMap<String, Weak<Node>>>,
     /// The destination and contents of every message.
     pub messages: Mutex<Vec<(String, Bytes)>>,
+    /// The number of calls to addresses that `nodes` lacks.
+    pub refusal_count: AtomicUsize,
     /// Calls to and from these servers never end.
     pub unresponsive_ids: Mutex<BTreeSet<String>>,
     /// Calls from these servers never end.
@@ -78,7 +83,10 @@ impl Transport for NodeTransport {
     async fn call(&self, address: &str, lane: Lane, message: Bytes) -> Result<Bytes, CallError> {
         let network = &self.network;
         let node = network.nodes.lock().get(address).and_then(Weak::upgrade);
-        let node = node.ok_or(CallError::NotSent)?;
+        let Some(node) = node else {
+            network.refusal_count.fetch_add(1, Relaxed);
+            return Err(CallError::NotSent);
+        };
         (network.messages.lock()).push((address.to_owned(), message.clone()));
         let is_unresponsive = |id| network.unresponsive_ids.lock().contains(id);
         let lacks_egress = network.ids_without_egress.lock().contains(&self.id);
