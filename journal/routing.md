@@ -55,3 +55,6 @@ These were not timed one by one. `rack-loss.md` has their effect together.
 I expected the 70 pings a second to be most of it. The profile was flat, with 400 context switches a second at about 125 µs each: every tenant had timers of its own, and each woke a parked runtime with cold caches. The 140 kB membership listing, the other suspect, was never near the top.
 
 The price is that the failure of an idle owner that nobody calls is noticed after up to 7 s in a large cluster, rather than 2.5. A request still finds it in milliseconds.
+
+### Keepalive probes
+600 servers without a tenant used 12 to 15% of their machines of four cores, whose network is a tunnel. Each has a data connection to every other, which [sent a probe every 2 s](bugs/219-silent-data-connection.md): 600 packets a second for each server. The probes now run only while a call waits, and otherwise once a minute. With 100 empty servers, a server's peer packets fell from 171 to 90 a second, in one run each. The price is that an idle connection that has failed alone is found within about two minutes instead of 8 s, so a call is more likely to meet it and wait 6 s.

@@ -14,5 +14,5 @@
   Its test is `accepted_connection_ends_if_its_reply_is_not_acknowledged`.
 - **Tests:** in `tcp.rs`, where a socket filter drops the packets: `call_is_lost_if_its_connection_drops_the_request`,
   `call_is_lost_if_its_connection_fails_before_the_reply` and `slow_call_succeeds_on_a_working_connection`.
-- **Cost:** two small packets every 2 s on each idle data connection. A connection also ends if its receiver's window stays
+- **Cost:** two small packets every 2 s on each idle data connection, [since limited](../routing.md#keepalive-probes) to those with a call. A connection also ends if its receiver's window stays
   closed for 6 s, and its calls are then retried.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::oneshot,
+    sync::{Notify, oneshot},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -29,6 +29,7 @@ struct Calls {
 pub(super) struct Link {
     requests: SendQueue,
     calls: Mutex<Calls>,
+    pub call_started: Notify,
     /// Cancelled when the link takes no more calls.
     pub draining: CancellationToken,
     pub closing: CancellationToken,
@@ -72,6 +73,7 @@ impl Link {
             calls.reply_senders.insert(call_id, reply_sender);
             call_id
         };
+        self.call_started.notify_one();
         let _guard = CallGuard {
             link: self,
             call_id,
@@ -80,6 +82,10 @@ impl Link {
             true => CallError::NotSent,
             false => CallError::Lost,
         })
+    }
+
+    pub fn has_calls(&self) -> bool {
+        !self.calls.lock().reply_senders.is_empty()
     }
 
     /// Runs `connection` until it ends or `closing` is cancelled, and then fails the remaining calls.

@@ -3,7 +3,13 @@
 //! The control lane runs on a thread of its own. The kernel wakes that idle thread promptly, so a
 //! server whose workers are saturated still answers pings and is not taken for dead.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    os::fd::{AsRawFd, BorrowedFd},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,7 +25,7 @@ use tokio_rustls::{client::TlsStream, rustls::pki_types::ServerName};
 use crate::transport::{
     CallError, Lane, Transport,
     link::Link,
-    socket::{add_read_buffer, configure_stream, set_lane_timeouts},
+    socket::{add_read_buffer, configure_stream, probe_during_calls, set_lane_timeouts},
     tls::{KeyProvider, PeerKey, SERVER_NAME, get_framing},
 };
 
@@ -75,14 +81,20 @@ pub(crate) async fn has_common_key(keys: &dyn KeyProvider, address: &str) -> Opt
 
 async fn run_link(keys: Arc<dyn KeyProvider>, address: String, lane: Lane, link: Arc<Link>) {
     let result = async {
-        let (stream, key) = timeout(CONNECT_TIMEOUT, connect(&*keys, &address, lane)).await??;
+        let (mut stream, key) = timeout(CONNECT_TIMEOUT, connect(&*keys, &address, lane)).await??;
         let framing = get_framing(stream.get_ref().1);
         let drain = async {
             (link.draining.run_until_cancelled(key.retired.cancelled())).await;
             link.draining.cancel();
             sleep(DRAIN_TIMEOUT).await;
         };
-        tokio::select! { result = link.exchange_calls(stream, framing) => result, () = drain => Ok(()) }
+        // SAFETY: `stream` keeps the descriptor open until this block ends.
+        let socket = unsafe { BorrowedFd::borrow_raw(stream.get_ref().0.get_ref().as_raw_fd()) };
+        tokio::select! {
+            result = link.exchange_calls(&mut stream, framing) => result,
+            result = probe_during_calls(socket, &link), if lane == Lane::Data => result,
+            () = drain => Ok(()),
+        }
     };
     match result.await {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
