@@ -76,7 +76,9 @@ pub use settings::{
 };
 pub use size::TenantSize;
 pub use stack::LayerStack;
-pub use task::{BlockingExecutor, Progress, block_on, install_blocking_executor, run_blocking};
+pub use task::{
+    BlockingExecutor, Progress, block_on, install_blocking_executor, join_task, run_blocking,
+};
 pub use tenant_registry::list_registered_tenants;
 pub use undeletion::undelete_tenant;
 pub use usage::{UsageWriter, delete_expired_usage, read_usage};

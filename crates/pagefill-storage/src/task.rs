@@ -4,6 +4,7 @@ use std::{
     time::SystemTime,
 };
 
+use futures::future::BoxFuture;
 use tokio::{runtime::Handle, sync::oneshot, task::JoinHandle};
 
 /// Receives the bytes done so far and the bytes in all.
@@ -11,7 +12,8 @@ pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Send + Sync);
 
 /// Runs blocking work in place of the runtime, as for a seeded simulation that must replay its scheduling.
 pub trait BlockingExecutor: Sync {
-    fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> JoinHandle<()>;
+    /// Starts `work`. The result waits for its end, and resumes its panic.
+    fn spawn(&'static self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
     /// Suspends the calling work until `future` is ready.
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>);
 }
@@ -25,16 +27,17 @@ pub fn install_blocking_executor(executor: &'static dyn BlockingExecutor) {
 
 /// Runs CPU or disk work off the asynchronous worker threads.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let result = match EXECUTOR.get() {
-        Some(executor) => {
-            let (sender, receiver) = oneshot::channel();
-            let task = executor.spawn(Box::new(move || drop(sender.send(work()))));
-            let result = task.await;
-            (receiver.await).map_err(|_| result.expect_err("the executor finishes all work"))
-        }
-        None => tokio::task::spawn_blocking(work).await,
+    let Some(executor) = EXECUTOR.get() else {
+        return join_task(tokio::task::spawn_blocking(work)).await;
     };
-    match result.map_err(|error| error.try_into_panic()) {
+    let (sender, receiver) = oneshot::channel();
+    (executor.spawn(Box::new(move || drop(sender.send(work()))))).await;
+    receiver.await.expect("the executor finishes all work")
+}
+
+/// Returns the output of `task`, which nothing aborts, or resumes its panic.
+pub async fn join_task<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(|error| error.try_into_panic()) {
         Ok(output) => output,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and will drop this future.

@@ -3,6 +3,7 @@
 mod admin_client;
 mod allocator;
 mod backup;
+mod blocking_pool;
 mod copy;
 mod cutover;
 mod demo;
@@ -173,7 +174,6 @@ fn main() -> ExitCode {
         eprintln!("error: {error}");
         return ExitCode::FAILURE;
     }
-    pagefill_storage::install_blocking_executor(&allocator::CollectingExecutor);
     let matches = hide_variable_values(Cli::command()).get_matches();
     let Cli { command, process } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

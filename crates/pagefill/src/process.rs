@@ -15,11 +15,14 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{EnvFilter, prelude::*};
 
+use crate::blocking_pool::BlockingPool;
 use crate::log_queue::LogQueue;
 
 /// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
 /// a thousand wait at once.
 const MAX_BLOCKING_THREAD_COUNT: usize = 1100;
+/// The further threads for the few calls that do not use the `BlockingPool`.
+const UNPOOLED_THREAD_COUNT: usize = 64;
 const THREAD_EXIT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Long enough that a failover finds threads waiting.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(120);
@@ -108,11 +111,14 @@ impl ProcessOptions {
                 self.worker_threads
                     .map_or(default_worker_count, NonZeroUsize::get),
             )
-            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT + UNPOOLED_THREAD_COUNT)
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;
+        let pool = BlockingPool::create_static(runtime.handle().clone(), MAX_BLOCKING_THREAD_COUNT);
+        pagefill_storage::install_blocking_executor(pool);
         let result = runtime.block_on(command);
+        pool.close();
         // Dropping the runtime would wait for blocking threads, which may be waiting for the store.
         // Not waiting at all would detach threads while they exit, which can crash glibc.
         runtime.shutdown_timeout(THREAD_EXIT_TIMEOUT);

@@ -9,8 +9,8 @@ use std::{
 };
 
 use corosensei::{Coroutine, CoroutineResult, Yielder, stack::DefaultStack};
-use pagefill_storage::BlockingExecutor;
-use tokio::task::JoinHandle;
+use futures::future::BoxFuture;
+use pagefill_storage::{BlockingExecutor, join_task};
 
 use crate::random::{draw_chance, draw_duration};
 
@@ -65,15 +65,15 @@ async fn delay_randomly(probability: f64) {
 }
 
 impl BlockingExecutor for CoroutineExecutor {
-    fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> JoinHandle<()> {
+    fn spawn(&'static self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         let probability = self.delay_probability;
-        tokio::spawn(async move {
+        Box::pin(join_task(tokio::spawn(async move {
             delay_randomly(probability).await;
             let mut job = Job::new(work);
             poll_fn(|context| job.poll(context)).await;
             job.release_stack();
             delay_randomly(probability).await;
-        })
+        })))
     }
 
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>) {
