@@ -144,7 +144,8 @@ impl Peers {
                 Instant::now(),
             )
         {
-            tokio::spawn(self.clone().run_ping(peer.clone()));
+            // Its ticks would be late on the workers, just when a failover saturates them.
+            (self.transport.get_control_runtime()).spawn(self.clone().run_ping(peer.clone()));
         }
     }
 

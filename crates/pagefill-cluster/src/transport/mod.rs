@@ -12,6 +12,7 @@ use std::{hash::Hash, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::runtime::Handle;
 
 /// After this the peer's connections are closed, so that no call waits out TCP's retransmission backoff.
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,6 +40,10 @@ pub trait Transport: Send + Sync {
     async fn call(&self, address: &str, lane: Lane, message: Bytes) -> Result<Bytes, CallError>;
     /// Fails the calls in flight to `address`.
     fn disconnect(&self, address: &str);
+    /// Returns the runtime of the control lane, whose timers are on time while the server is saturated.
+    fn get_control_runtime(&self) -> Handle {
+        Handle::current()
+    }
 }
 
 /// Answers the messages of `Transport::call`.

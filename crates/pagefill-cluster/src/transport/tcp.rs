@@ -36,6 +36,7 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct TcpTransport {
     pub(super) keys: Arc<dyn KeyProvider>,
     pub(super) control_runtime: Handle,
+    data_runtime: Handle,
     /// By lane and address.
     links: [Mutex<HashMap<String, Arc<Link>>>; 2],
 }
@@ -123,6 +124,7 @@ impl TcpTransport {
         Ok(Self {
             keys,
             control_runtime,
+            data_runtime: Handle::current(),
             links: Default::default(),
         })
     }
@@ -134,8 +136,8 @@ impl TcpTransport {
             return link.clone();
         }
         let runtime = match lane {
-            Lane::Control => self.control_runtime.clone(),
-            Lane::Data => Handle::current(),
+            Lane::Control => &self.control_runtime,
+            Lane::Data => &self.data_runtime,
         };
         let link = Arc::new(Link::default());
         let task = run_link(self.keys.clone(), address.to_owned(), lane, link.clone());
@@ -149,6 +151,10 @@ impl TcpTransport {
 impl Transport for TcpTransport {
     async fn call(&self, address: &str, lane: Lane, message: Bytes) -> Result<Bytes, CallError> {
         self.get_link(address, lane).call(message).await
+    }
+
+    fn get_control_runtime(&self) -> Handle {
+        self.control_runtime.clone()
     }
 
     fn disconnect(&self, address: &str) {
