@@ -167,7 +167,7 @@ impl Reads {
         };
         let timeout = match can_use_free_slot(head, role) {
             true => VOTE_TIMEOUT + VOTE_ROUND_TRIP_COUNT * step.now.peer_round_trip,
-            false => get_peer_timeout(head, step.id),
+            false => get_peer_timeout(head, step),
         };
         if self.probed_round < self.last_round
             && (!expects_votes

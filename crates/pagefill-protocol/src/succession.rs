@@ -22,16 +22,23 @@ use crate::{
 /// A standby waits this long for the witness, which a failover makes busy. Doing without it costs
 /// two more store round trips.
 const WITNESS_TIMEOUT: Duration = Duration::from_millis(100);
+/// It waits this many mean round trips more, as the servers of a busy cluster answer later still.
+const WITNESS_ROUND_TRIP_COUNT: u32 = 16;
+const MAX_WITNESS_TIMEOUT: Duration = Duration::from_millis(300);
 /// The witness gets requests only once the standby is suspected too.
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(25);
 /// A write that fetches pages for several round trips still commits in the seal.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// Returns how long `id` waits for the other peer's vote or promise. A read is then passed to an
+/// Returns how long this server waits for the other peer's vote or promise. A read is then passed to an
 /// owner, and a seal is sent without the waiting write.
-pub(crate) fn get_peer_timeout(head: &Head, id: MemberId) -> Duration {
-    match head.group.is_some_and(|group| group.peers[0] == Some(id)) {
-        true => WITNESS_TIMEOUT,
+pub(crate) fn get_peer_timeout<P>(head: &Head, step: &Step<P>) -> Duration {
+    match head
+        .group
+        .is_some_and(|group| group.peers[0] == Some(step.id))
+    {
+        true => (WITNESS_TIMEOUT + WITNESS_ROUND_TRIP_COUNT * step.now.peer_round_trip)
+            .min(MAX_WITNESS_TIMEOUT),
         false => STANDBY_TIMEOUT,
     }
 }
@@ -137,7 +144,7 @@ impl Candidate {
             sealing: Sealing::new(nonce, None),
             mode,
             is_active: false,
-            deadline: step.now.time + get_peer_timeout(head, step.id),
+            deadline: step.now.time + get_peer_timeout(head, step),
             peer_entry_count: None,
             has_running_donor: head.group.is_some_and(|group| group.owner == step.id),
             restarted_donors: BTreeSet::new(),
