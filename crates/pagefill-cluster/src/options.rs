@@ -1,9 +1,9 @@
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use pagefill_sql::Limits;
-use pagefill_sqlite::DatabaseOptions;
+use pagefill_sqlite::{DatabaseOptions, SharedResources};
 use pagefill_store::Tuning;
 
 use crate::{transport::PING_TIMEOUT, version::VersionRange};
@@ -265,11 +265,12 @@ impl NodeOptions {
         }
     }
 
-    pub(crate) fn get_database_options(&self) -> DatabaseOptions {
+    pub(crate) fn get_database_options(&self, shared: Arc<SharedResources>) -> DatabaseOptions {
         DatabaseOptions {
             limits: self.limits.clone(),
             max_transaction_bytes: self.max_transaction_size.as_u64(),
             is_run_ahead_disabled: self.is_disabled(Mechanism::RunAhead),
+            shared,
         }
     }
 }

@@ -56,6 +56,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         limits: Limits::default(),
         max_transaction_bytes: 0,
         is_run_ahead_disabled: false,
+        shared: Default::default(),
     };
     let database = Database::new(volume, options);
     let mut connection = database.acquire_connection()?;

@@ -45,7 +45,9 @@ impl ChainTracker {
                 Some(position).filter(|_| position.offset + (page.len() as u64) < position.length);
             self.next_pages
                 .extend(next_page.map(|page| (page, position)));
-        } else if let Some(page) = BtreePage::parse(page_number, page, page.len()) {
+        } else if let Some(page) = BtreePage::parse(page_number, page, page.len())
+            && !(page.is_table() && page.is_interior())
+        {
             self.next_pages.extend(page.iter_cells().filter_map(|cell| {
                 let length = cell.overflow_length;
                 Some((

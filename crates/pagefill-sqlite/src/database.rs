@@ -9,14 +9,20 @@ use std::{
 };
 
 use pagefill_format::Txid;
-use pagefill_hrana::StreamResult;
+use pagefill_hrana::{StreamRequest, StreamResult};
 use pagefill_runtime::inline::{InlineAbort, run_inline};
-use pagefill_sql::{Access, HeapReserveScope, Limits, Pacer, Session, set_temporary_file_tenant};
+use pagefill_sql::{
+    Access, HeapReserveScope, Intent, Limits, Pacer, Session, set_temporary_file_tenant,
+};
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Snapshot, Volume};
 use parking_lot::Mutex;
 use rusqlite::ErrorCode;
-use tokio::{sync::OwnedMutexGuard, time::Instant};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 use crate::{
     FileError, MissStatistics, Predictor, Workload,
@@ -24,13 +30,17 @@ use crate::{
     heap::{TenantScope, has_room_for_caches},
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
+    pass_queue::PassQueue,
     run_ahead::RunAhead,
     temporary_file::forbid_large_files,
+    trace::Budget,
     verification::VerifierConnection,
     vfs::open_connection,
 };
 
 const MAX_IDLE_CONNECTION_COUNT: usize = 8;
+/// Their connections take under 1 MB each, unless the schema is very large.
+const MAX_SPARE_DATABASE_COUNT: usize = 128;
 /// Deeper chains of dependent pages are left to the live connection.
 const MAX_PREFETCH_ROUND_COUNT: u32 = 5;
 
@@ -39,6 +49,26 @@ pub struct DatabaseOptions {
     pub limits: Limits,
     pub max_transaction_bytes: u64,
     pub is_run_ahead_disabled: bool,
+    pub shared: Arc<SharedResources>,
+}
+
+/// What all of a server's databases share.
+#[derive(Debug)]
+pub struct SharedResources {
+    pub(crate) pass_queue: PassQueue,
+    /// One for each database that keeps spare connections.
+    spare_permits: Arc<Semaphore>,
+}
+
+impl Default for SharedResources {
+    fn default() -> Self {
+        let worker_count =
+            Handle::try_current().map_or(1, |runtime| runtime.metrics().num_workers());
+        Self {
+            pass_queue: PassQueue::new(worker_count),
+            spare_permits: Semaphore::new(MAX_SPARE_DATABASE_COUNT).into(),
+        }
+    }
 }
 
 pub type WriteGuard = OwnedMutexGuard<()>;
@@ -197,6 +227,7 @@ pub struct Database {
     pub(crate) idle_verifiers: Mutex<Vec<VerifierConnection>>,
     /// Whether a connection was opened since the idle ones were last dropped.
     has_connection: AtomicBool,
+    spare_permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 pub struct Connection {
@@ -240,6 +271,7 @@ impl Database {
             idle_connections: Mutex::default(),
             idle_verifiers: Mutex::default(),
             has_connection: AtomicBool::new(false),
+            spare_permit: Mutex::default(),
         })
     }
 
@@ -247,6 +279,9 @@ impl Database {
     /// lock and needs no current state, so it can overlap a catch-up, a takeover or another writer.
     pub async fn prefetch(self: &Arc<Self>, workload: &Arc<Workload>) -> MissStatistics {
         let mut statistics = MissStatistics::default();
+        // A stream that stays open would wait for a page with the write lock.
+        let may_miss = workload.intent == Intent::ReadOnly
+            || matches!(workload.requests.last(), Some(StreamRequest::Close));
         while statistics.wait_count < MAX_PREFETCH_ROUND_COUNT
             && self.volume.count_missing_pages() > 0
         {
@@ -258,11 +293,13 @@ impl Database {
                 break;
             }
             self.warm_connection();
+            // The request's own run finds what a sketch has hidden, which is seldom worth a pass.
+            let is_last_round = misses.is_complete() && !misses.may_have_dependents() && may_miss;
             let started_at = Instant::now();
             let is_fetched = self.run_ahead.fetch_round(Some(workload), misses).await;
             statistics.wait_count += 1;
             statistics.wait_time += started_at.elapsed();
-            if !is_fetched {
+            if !is_fetched || is_last_round {
                 break;
             }
         }
@@ -367,13 +404,51 @@ impl Database {
         }
     }
 
-    /// Frees the page caches of a database that is not in use.
+    /// Frees the page caches of a database that is not in use, unless its connections are spare ones.
     pub fn drop_idle_connections(&self) {
+        if self.spare_permit.lock().is_some() && has_room_for_caches() {
+            return;
+        }
         self.has_connection.store(false, Relaxed);
         std::mem::take(&mut *self.idle_connections.lock());
         std::mem::take(&mut *self.idle_verifiers.lock());
         self.run_ahead.drop_idle_connections();
         self.predictor.forget_recent_statements();
+    }
+
+    /// Opens a connection and one of run-ahead, so that a standby's first request parses no schema.
+    /// They stay open until `release_spare_connections`. It does nothing if too many tenants have some.
+    pub async fn open_spare_connections(self: &Arc<Self>) {
+        {
+            let mut permit = self.spare_permit.lock();
+            if permit.is_some() || !has_room_for_caches() {
+                return;
+            }
+            *permit = (self
+                .options
+                .shared
+                .spare_permits
+                .clone()
+                .try_acquire_owned())
+            .ok();
+            if permit.is_none() {
+                return;
+            }
+        }
+        let database = self.clone();
+        run_blocking(move || {
+            if let Ok(connection) = database.acquire_connection() {
+                database.release_connection(connection);
+                let workload = Workload::new(Vec::new(), Default::default(), Default::default());
+                database.run_ahead.speculate(&workload, Budget::INITIAL);
+            }
+        })
+        .await
+    }
+
+    /// Lets `drop_idle_connections` close the spare connections too.
+    pub fn release_spare_connections(&self) {
+        *self.spare_permit.lock() = None;
     }
 
     /// Executes `workload`, blocking on missing pages. Without `write_access` it cannot commit.

@@ -15,6 +15,7 @@ mod index_search;
 mod journal;
 mod live_file;
 mod miss;
+mod pass_queue;
 mod placeholder;
 mod prediction;
 mod quota;
@@ -30,8 +31,8 @@ mod vfs;
 
 pub use build_options::{check_compile_options, set_view_rowids_enabled};
 pub use database::{
-    Connection, Database, DatabaseOptions, Execution, WriteAccess, WriteAdmission, WriteGuard,
-    WriteStage,
+    Connection, Database, DatabaseOptions, Execution, SharedResources, WriteAccess, WriteAdmission,
+    WriteGuard, WriteStage,
 };
 pub use heap::{install_allocator, set_heap_limit};
 pub use miss::MissStatistics;

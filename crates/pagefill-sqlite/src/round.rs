@@ -20,6 +20,8 @@ use crate::{
 /// Up to this many pages are fetched separately, so that the store duplicates each request.
 /// That covers most writes, which have one more round trip to wait for.
 const MAX_SEPARATE_FETCH_COUNT: usize = 12;
+/// The pass of a predicted statement waits as if its tenant had run this many more.
+const PREDICTION_RANK: u32 = 8;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
 
@@ -101,24 +103,35 @@ impl RunAhead {
     /// Like `run_pass`, for a caller that will fetch the misses. A prefetch beside a peer's reply
     /// often ends during its first pass, and the request should not wait for a second one.
     pub async fn run_fetching_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
-        let (run_ahead, workload, runtime) = (self.clone(), workload.clone(), Handle::current());
-        let permit = self.pass_permits.clone().acquire_owned().await;
-        let speculate = move || {
-            let misses = run_ahead.speculate(&workload, Budget::INITIAL);
-            drop(permit);
-            UnclaimedMisses {
-                misses,
-                volume: run_ahead.volume.clone(),
-                runtime,
-            }
+        let (volume, runtime) = (self.volume.clone(), Handle::current());
+        let wrap_misses = |misses| UnclaimedMisses {
+            misses,
+            volume,
+            runtime,
         };
-        std::mem::take(&mut run_blocking(speculate).await.misses)
+        std::mem::take(&mut self.run_queued_pass(workload, wrap_misses).await.misses)
     }
 
     pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
+        self.run_queued_pass(workload, |misses| misses).await
+    }
+
+    /// `wrap_misses` runs on the thread of the pass, also if the caller has stopped waiting.
+    async fn run_queued_pass<T: Send + 'static>(
+        self: &Arc<Self>,
+        workload: &Arc<Workload>,
+        wrap_misses: impl FnOnce(PredictedMisses) -> T + Send + 'static,
+    ) -> T {
         let (run_ahead, workload) = (self.clone(), workload.clone());
         let permit = self.pass_permits.clone().acquire_owned().await;
-        run_blocking(move || (run_ahead.speculate(&workload, Budget::INITIAL), permit).0).await
+        let rank =
+            self.pass_usage.count_pass() + PREDICTION_RANK * u32::from(workload.is_predicted);
+        let pass = run_blocking(move || {
+            let misses = run_ahead.speculate(&workload, Budget::INITIAL);
+            drop(permit);
+            wrap_misses(misses)
+        });
+        self.options.shared.pass_queue.run_pass(rank, pass).await
     }
 
     /// Fetches the pages of `misses`, and meanwhile starts to fetch those that they lead to.

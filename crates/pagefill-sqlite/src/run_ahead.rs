@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Instant};
 
+use pagefill_format::{PageSource, btree::read_u32};
 use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult};
 use pagefill_sql::{Access, ClientProfile, Intent, Session, StoredSql, classify_requests};
 use pagefill_volume::Volume;
@@ -15,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::{
     DatabaseOptions, FileError,
     heap::TenantScope,
+    pass_queue::PassUsage,
     sketch::SketchReader,
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
@@ -25,6 +27,7 @@ use crate::{
 const MAX_IDLE_SPECULATOR_COUNT: usize = 3;
 /// A pass is repeated when it finds the whole of a string that it had read cut in a sketch.
 const MAX_PASS_COUNT: usize = 3;
+const SCHEMA_COOKIE_OFFSET: usize = 40;
 const MAX_WRITTEN_BYTES: u64 = 16 << 20;
 
 /// The statements of one request.
@@ -35,6 +38,7 @@ pub struct Workload {
     pub profile: ClientProfile,
     /// How many result rows a pass returns, from which further statements are predicted.
     pub(crate) predicted_row_count: usize,
+    pub(crate) is_predicted: bool,
 }
 
 impl Workload {
@@ -50,6 +54,7 @@ impl Workload {
             profile,
             stored_sql,
             predicted_row_count: 0,
+            is_predicted: false,
         }
     }
 }
@@ -114,13 +119,16 @@ struct Speculator {
     file: Arc<Mutex<SpeculativeFile>>,
     /// `None` until the schema could be read.
     session: Option<Session>,
+    /// The schema cookie at which `has_triggers` was last called, and its result.
+    triggers: Option<(Option<u32>, bool)>,
 }
 
 pub(crate) struct RunAhead {
     pub volume: Arc<Volume>,
-    options: DatabaseOptions,
+    pub options: DatabaseOptions,
     idle_speculators: Mutex<Vec<Speculator>>,
     pub pass_permits: Arc<Semaphore>,
+    pub pass_usage: PassUsage,
 }
 
 fn has_triggers(session: &mut Session) -> bool {
@@ -148,6 +156,7 @@ impl RunAhead {
             options,
             idle_speculators: Mutex::default(),
             pass_permits: Semaphore::new(MAX_IDLE_SPECULATOR_COUNT).into(),
+            pass_usage: Default::default(),
         }
     }
 
@@ -167,7 +176,11 @@ impl RunAhead {
         let started_at = Instant::now();
         let _scope = TenantScope::enter(self.volume.get_tenant());
         let idle = self.idle_speculators.lock().pop();
-        let Speculator { file, session } = idle.unwrap_or_else(|| {
+        let Speculator {
+            file,
+            session,
+            mut triggers,
+        } = idle.unwrap_or_else(|| {
             let file = SpeculativeFile {
                 volume: self.volume.clone(),
                 transaction: None,
@@ -176,6 +189,7 @@ impl RunAhead {
             Speculator {
                 file: Arc::new(file.into()),
                 session: None,
+                triggers: None,
             }
         });
         file.lock().trace = Trace::new(budget, workload.intent);
@@ -185,7 +199,12 @@ impl RunAhead {
         });
         let (mut pass_count, mut rows) = (0, Vec::new());
         if let Some(session) = &mut session {
-            let copies_rows = workload.intent != Intent::ReadOnly && has_triggers(session);
+            let copies_rows = workload.intent != Intent::ReadOnly && {
+                let first_page = self.volume.read_page(1).ok();
+                let cookie = first_page.and_then(|page| read_u32(&page, SCHEMA_COOKIE_OFFSET));
+                triggers.take_if(|(known_cookie, _)| *known_cookie != cookie);
+                (triggers.get_or_insert_with(|| (cookie, has_triggers(session)))).1
+            };
             let has_limit = has_limit(workload);
             file.lock().trace.sketches = SketchReader::new(&self.volume, workload);
             loop {
@@ -220,6 +239,7 @@ impl RunAhead {
         tracing::trace!(
             tenant = %self.volume.get_tenant(),
             intent = ?workload.intent,
+            is_predicted = workload.is_predicted,
             tree_pages = ?misses.tree_pages,
             other_pages = ?misses.other_pages.keys(),
             sketched_page_count = misses.sketched_pages.len(),
@@ -231,7 +251,11 @@ impl RunAhead {
         );
         let mut idle_speculators = self.idle_speculators.lock();
         if idle_speculators.len() < MAX_IDLE_SPECULATOR_COUNT {
-            idle_speculators.push(Speculator { file, session });
+            idle_speculators.push(Speculator {
+                file,
+                session,
+                triggers,
+            });
         }
         misses
     }

@@ -141,6 +141,7 @@ impl Tenant {
             limits: Limits::default(),
             max_transaction_bytes: 1 << 30,
             is_run_ahead_disabled: false,
+            shared: Default::default(),
         };
         let database = Database::new(volume.clone(), options);
         database.prefetch(&workload).await;

@@ -103,6 +103,7 @@ impl Replica {
             limits: Limits::default(),
             max_transaction_bytes: 1 << 30,
             is_run_ahead_disabled: false,
+            shared: Default::default(),
         };
         Ok(Self {
             database: Database::new(volume, options),

@@ -99,6 +99,9 @@ impl Balancer {
                 replica
                     .requests_per_second
                     .store(request_count / interval.as_secs(), Relaxed);
+                if request_count > 0 || !replica.is_current_standby(&self.process.identity) {
+                    replica.database.release_spare_connections();
+                }
                 if request_count == 0 {
                     run_blocking(move || replica.database.drop_idle_connections()).await;
                 }

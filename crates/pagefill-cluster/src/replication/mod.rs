@@ -26,6 +26,7 @@ use std::{
 
 use derive_new::new;
 use pagefill_format::TenantName;
+use pagefill_sqlite::SharedResources;
 use pagefill_volume::BackgroundLimits;
 use parking_lot::Mutex;
 
@@ -79,4 +80,6 @@ pub(crate) struct Replication {
     append_batches: AppendBatches,
     #[new(default)]
     suspensions: Suspensions,
+    #[new(default)]
+    database_resources: Arc<SharedResources>,
 }

@@ -93,7 +93,12 @@ impl Replication {
         let replica = Arc::new(Replica {
             tenant: tenant.clone(),
             log,
-            database: Database::new(volume.clone(), self.process.options.get_database_options()),
+            database: Database::new(
+                volume.clone(),
+                self.process
+                    .options
+                    .get_database_options(self.database_resources.clone()),
+            ),
             volume,
             key_ring: self.key_ring.clone(),
             driver: self.get_driver(tenant),

@@ -298,6 +298,7 @@ impl Follower {
             let maintenance = async {
                 self.maintain_working_set(replica).await?;
                 replica.follower.lock().is_ready = true;
+                replica.database.open_spare_connections().await;
                 if loaded_percent.replace(percent) != Some(percent) {
                     replica.get_profile_state().selection_changed.notify_one();
                 }

@@ -7,6 +7,7 @@
 //! See `journal/statement-prediction.md`.
 
 mod budget;
+mod history;
 mod profile;
 mod results;
 mod sampling;
@@ -25,10 +26,11 @@ use tokio::{runtime::Handle, sync::Semaphore};
 
 use self::{
     budget::PredictionBudget,
+    history::StatementHistory,
     profile::{Prediction, StatementProfile},
     results::{Rows, append_columns, decode_rows},
     sampling::{Sample, Sampler},
-    shape::{MAX_LIST_LENGTH, Template},
+    shape::{MAX_LIST_LENGTH, ShapeId, Template},
     window::{Statement, Window},
 };
 use crate::{Workload, run_ahead::RunAhead};
@@ -53,6 +55,7 @@ const MIN_RUNS_PER_UPDATE: u32 = 16;
 struct State {
     profile: StatementProfile,
     window: Window,
+    history: StatementHistory,
     budget: PredictionBudget,
     /// What has changed since the profile was last encoded.
     new_run_count: u32,
@@ -135,6 +138,7 @@ impl Predictor {
         self.hit_count.fetch_add(is_predicting.into(), Relaxed);
         let (mut results, mut predictions) = (decode_rows(response), Vec::new());
         let state = &mut *self.state.lock();
+        let shape_ids = list_batched_shapes(observation.0.iter().map(|(.., statement)| statement));
         for (request_index, step, mut statement) in observation.0 {
             let rows = (results.get_mut(request_index)).and_then(|steps| steps.get_mut(step));
             let mut slots = std::mem::take(&mut statement.arguments);
@@ -143,9 +147,13 @@ impl Predictor {
                 let (shape_id, contexts) = (statement.shape_id, &statement.contexts);
                 predictions.extend(state.profile.predict_successors(shape_id, &slots, contexts));
             }
+            state.history.insert(statement.hash);
             state.window.add_run(&mut state.profile, &statement, slots);
-            state.new_run_count = state.new_run_count.saturating_add(1);
+            state.new_run_count = state
+                .new_run_count
+                .saturating_add((!statement.is_repeat).into());
         }
+        predictions.retain(|prediction| !shape_ids.contains(&prediction.shape_id));
         self.start_predictions(state, predictions, 1);
     }
 
@@ -153,22 +161,21 @@ impl Predictor {
         let statements = parse_statements(workload);
         let (mut observation, mut predictions) = (Observation::default(), Vec::new());
         let (state, is_predicting) = (&mut *self.state.lock(), self.is_predicting());
+        let shape_ids = list_batched_shapes(statements.iter().map(|(.., statement)| statement));
         for (request_index, step, template, mut statement) in statements {
             if (state.profile).record_shape(statement.shape_id, template, &statement.arguments) {
                 state.has_new_shape = true;
                 self.sampler.record_new_shape();
             }
+            statement.is_repeat = state.history.contains(statement.hash);
             let output = is_predicting.then_some(&mut predictions);
             (state.window).link_statement(&mut state.profile, &mut statement, output);
             if is_predicting {
                 let (shape_id, contexts) = (statement.shape_id, &statement.contexts);
                 // Its sketches show its rows, and so its successors, a round trip before its result does.
-                if state
-                    .profile
-                    .iter_likely_rules(shape_id, contexts)
-                    .next()
-                    .is_some()
-                {
+                if (state.profile.iter_likely_rules(shape_id, contexts)).any(|rule| {
+                    rule.uses_result(&statement.arguments) && !shape_ids.contains(&rule.target)
+                }) {
                     let arguments = statement.arguments.clone();
                     self.start_predictions(
                         state,
@@ -189,6 +196,7 @@ impl Predictor {
             }
             observation.0.push((request_index, step, statement));
         }
+        predictions.retain(|prediction| !shape_ids.contains(&prediction.shape_id));
         self.start_predictions(state, predictions, 1);
         observation
     }
@@ -220,6 +228,7 @@ impl Predictor {
         let mut rules = profile.iter_likely_rules(prediction.shape_id, &prediction.contexts);
         Some(Workload {
             predicted_row_count: rules.next().map_or(0, |_| MAX_LIST_LENGTH),
+            is_predicted: true,
             ..Workload::new(
                 vec![StreamRequest::Execute { stmt }],
                 Default::default(),
@@ -316,6 +325,11 @@ impl Predictor {
             self.state.lock().profile = profile;
         }
     }
+}
+
+/// Returns the shapes of a request's statements after the first. Its own run-ahead finds their pages.
+fn list_batched_shapes<'a>(statements: impl Iterator<Item = &'a Statement>) -> Vec<ShapeId> {
+    Vec::from_iter(statements.skip(1).map(|statement| statement.shape_id))
 }
 
 /// Returns the queries and row writes of `workload`, each with the indexes of its request and its step.

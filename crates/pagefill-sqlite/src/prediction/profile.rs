@@ -69,6 +69,11 @@ impl Rule {
         supports.truncate(MAX_CONTEXTS_PER_RULE);
     }
 
+    /// Returns whether it takes a value from the rows of a statement with `arguments`.
+    pub fn uses_result(&self, arguments: &Arguments) -> bool {
+        (self.bindings.iter().flatten()).any(|slot| *slot >= arguments.len())
+    }
+
     fn is_likely(&self, run_count: f32, contexts: &[Context]) -> bool {
         let is_likely_in = |context: &Context| {
             let mut supports = self.context_supports.iter();

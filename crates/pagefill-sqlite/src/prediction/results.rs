@@ -1,6 +1,7 @@
 //! Reads the result rows of a request's statements from its encoded response.
 
-use pagefill_hrana::{CursorEntry, PipelineResponse, StreamResponse, StreamResult, Value};
+use pagefill_hrana::{CursorEntry, Value};
+use serde::Deserialize;
 
 use super::{
     profile::Slots,
@@ -12,6 +13,19 @@ const MAX_RESPONSE_BYTES: usize = 256 << 10;
 const MAX_VALUE_COUNT: usize = 2048;
 
 pub(super) type Rows = Vec<Vec<Value>>;
+
+/// The fields that lead to rows, at any level of a response. Hrana's own types are tagged enums, for
+/// which serde would copy the response at each level.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Part {
+    results: Vec<Part>,
+    response: Option<Box<Part>>,
+    result: Option<Box<Part>>,
+    step_results: Vec<Option<Part>>,
+    rows: Rows,
+    lines: String,
+}
 
 fn decode_cursor(lines: &str) -> Vec<Rows> {
     let mut steps = Vec::new();
@@ -31,18 +45,16 @@ fn decode_cursor(lines: &str) -> Vec<Rows> {
 /// Returns the rows of each step of each request. `response` is the JSON of a `PipelineResponse`.
 pub(super) fn decode_rows(response: &[u8]) -> Vec<Vec<Rows>> {
     let response = Some(response).filter(|response| response.len() <= MAX_RESPONSE_BYTES);
-    let response: Option<PipelineResponse> =
-        response.and_then(|json| serde_json::from_slice(json).ok());
-    let list_steps = |result| match result {
-        StreamResult::Ok { response } => match response {
-            StreamResponse::Execute { result } => vec![result.rows],
-            StreamResponse::Batch { result } => Vec::from_iter(
+    let response: Option<Part> = response.and_then(|json| serde_json::from_slice(json).ok());
+    let list_steps = |result: Part| {
+        let response = *result.response.unwrap_or_default();
+        match response.result {
+            None => decode_cursor(&response.lines),
+            Some(result) if result.step_results.is_empty() => vec![result.rows],
+            Some(result) => Vec::from_iter(
                 (result.step_results.into_iter()).map(|step| step.unwrap_or_default().rows),
             ),
-            StreamResponse::CursorChunk(chunk) => decode_cursor(&chunk.lines),
-            _ => Vec::new(),
-        },
-        StreamResult::Error { .. } => Vec::new(),
+        }
     };
     response
         .into_iter()

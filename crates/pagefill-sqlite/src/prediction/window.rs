@@ -25,6 +25,8 @@ struct Run {
     shape_id: ShapeId,
     statement_hash: u64,
     ended_at: Instant,
+    /// Such a run leads to predictions, but teaches nothing unless a new statement follows it.
+    is_repeat: bool,
     slots: Slots,
     /// The hash of each value and its slot, distinct and ascending.
     index: Vec<(u64, usize)>,
@@ -103,7 +105,9 @@ impl Window {
         if self.is_full() {
             return;
         }
-        profile.record_run(statement.shape_id);
+        if !statement.is_repeat {
+            profile.record_run(statement.shape_id);
+        }
         let (mut index, mut value_counts) = (Vec::new(), Vec::new());
         for (slot, hashes) in slots.iter().map(|keys| list_hashes(keys)).enumerate() {
             value_counts.push(hashes.len());
@@ -115,6 +119,7 @@ impl Window {
             shape_id: statement.shape_id,
             statement_hash: statement.hash,
             ended_at: Instant::now(),
+            is_repeat: statement.is_repeat,
             slots,
             index,
             value_counts,
@@ -153,7 +158,13 @@ impl Window {
                 continue;
             }
             linked_shapes.push(run.shape_id);
-            profile.add_rule(run.shape_id, statement.shape_id, iter_bindings().collect());
+            let bindings = iter_bindings().collect();
+            if !statement.is_repeat && std::mem::take(&mut run.is_repeat) {
+                profile.record_run(run.shape_id);
+            }
+            if !run.is_repeat {
+                profile.add_rule(run.shape_id, statement.shape_id, bindings);
+            }
             // A statement runs again after a miss.
             let is_new = run.successors.len() < MAX_SUCCESSOR_COUNT
                 && !run.successors.contains(&statement.hash);
@@ -165,7 +176,10 @@ impl Window {
                 let Some(share) = run.measure_match(&rule.bindings, &hashes) else {
                     continue;
                 };
-                let (rule_id, count) = (rule.id, rule.target_count - f32::from(!is_new));
+                let (rule_id, count) = (
+                    rule.id,
+                    rule.target_count - f32::from(!is_new && !run.is_repeat),
+                );
                 statement.contexts.push(Context { rule_id, count });
                 if !is_new {
                     continue;
@@ -176,9 +190,11 @@ impl Window {
                         rule_id,
                         count: rule.match_count,
                     });
-                    rule.match_count += 1.0;
+                    rule.match_count += f32::from(!run.is_repeat);
                 }
-                rule.add_support(share, &run.contexts);
+                if !run.is_repeat {
+                    rule.add_support(share, &run.contexts);
+                }
             }
             let (old_contexts, new_contexts) = run.contexts.split_at(context_count);
             let count_rules = |contexts| profile.iter_likely_rules(run.shape_id, contexts).count();
@@ -201,6 +217,8 @@ pub(super) struct Statement {
     pub shape_id: ShapeId,
     pub arguments: Arguments,
     pub hash: u64,
+    /// Whether it has run before with the same arguments.
+    pub is_repeat: bool,
     /// The rules that have led to it.
     pub contexts: Vec<Context>,
 }
@@ -210,6 +228,7 @@ impl Statement {
         Self {
             shape_id,
             hash: hash_statement(shape_id, &arguments),
+            is_repeat: false,
             arguments,
             contexts: Vec::new(),
         }

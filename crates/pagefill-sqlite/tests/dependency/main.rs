@@ -122,6 +122,7 @@ async fn run_with_limits(limits: Limits, test: impl FnOnce(Tenant) + Send + 'sta
         limits,
         max_transaction_bytes: 1 << 20,
         is_run_ahead_disabled: false,
+        shared: Default::default(),
     };
     let tenant = Tenant {
         write_access: WriteAccess::new(&volume),

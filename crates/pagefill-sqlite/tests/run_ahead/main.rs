@@ -72,6 +72,7 @@ fn create_database(volume: Arc<Volume>, is_run_ahead_disabled: bool) -> Arc<Data
         limits: Limits::default(),
         max_transaction_bytes: 1 << 30,
         is_run_ahead_disabled,
+        shared: Default::default(),
     };
     Database::new(volume, options)
 }

@@ -238,7 +238,7 @@ async fn wrong_predictions_stay_within_their_budget() {
         "WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 50)
         SELECT sum(length(note)) FROM series CROSS JOIN orders ON id = ? + n * 701";
     // The standby's own observations must not outweigh these.
-    for order_id in [1000, 2000].repeat(50) {
+    for order_id in 1000..1100 {
         client.execute_sql("SELECT ?", &[order_id]).await;
         client.execute_sql(sql, &[order_id]).await;
     }
@@ -253,4 +253,23 @@ async fn wrong_predictions_stay_within_their_budget() {
         (PREDICTED_PAGE_COUNT..REQUEST_COUNT * PREDICTED_PAGE_COUNT / 2).contains(&page_count),
         "{page_count}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn popular_statements_that_share_a_key_are_no_sequence() {
+    let fixture = Fixture::new(SCHEMA).await;
+    let owner = fixture.open_standby(false).await;
+    let mut client = Client::new(&owner);
+    for index in 1..10 {
+        client.read_order(5000 + 3 * index).await;
+    }
+    for _ in 0..30 {
+        client.read_order(12_345).await;
+        let sql = "SELECT length(name) FROM products WHERE id = ?";
+        client.execute_sql(sql, &[12_345]).await;
+    }
+    let mut client = Client::new(&open_standby_of(&fixture, &owner).await);
+    fixture.backend.stall_next_ranges(0);
+    client.read_order(31_415).await;
+    assert_eq!(fixture.backend.count_ranges(), 1);
 }

@@ -163,6 +163,7 @@ async fn measure_request(
         limits: Limits::default(),
         max_transaction_bytes: 1 << 30,
         is_run_ahead_disabled: false,
+        shared: Default::default(),
     };
     let mut connection = Connection {
         database: Database::new(volume.clone(), options),
