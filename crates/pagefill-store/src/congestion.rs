@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::{
     StoreClock,
-    baseline::{Baseline, Sampling, is_calibrating, is_drained},
+    baseline::{Baseline, LinkLoad, Sampling, is_calibrating, is_drained},
     miss_control::INFLATION_ALLOWANCE,
     window::{self, Window},
 };
@@ -242,9 +242,12 @@ impl CongestionControl {
         let is_link_idle = self.is_background_idle()
             && bytes_in_flight < NEGLIGIBLE_BYTES
             && Instant::now() >= self.misses_busy_until;
-        let unix_time_ms = self.clock.get_unix_time_ms();
-        let is_idle = is_link_idle || is_drained(unix_time_ms);
-        self.baseline.plan_sampling(is_idle, is_failover_burst)
+        self.baseline.plan_sampling(match () {
+            () if is_failover_burst => LinkLoad::Busy,
+            () if is_drained(self.clock.get_unix_time_ms()) => LinkLoad::Drained,
+            () if is_link_idle => LinkLoad::Remote,
+            () => LinkLoad::Busy,
+        })
     }
 
     /// Returns what a miss of `size` bytes occupies in `tenant_window`.

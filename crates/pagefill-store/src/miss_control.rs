@@ -160,7 +160,14 @@ impl MissControl {
     }
 
     /// Resizes or removes the window of a tenant's `flow` after the reply to a miss of `size` bytes.
-    pub fn update_window(&mut self, flow_id: u64, flow: &mut Flow, size: u64, inflation: f64) {
+    pub fn update_window(
+        &mut self,
+        flow_id: u64,
+        flow: &mut Flow,
+        size: u64,
+        latency: Duration,
+        inflation: f64,
+    ) {
         let mut tenant = self.get_tenant(flow_id);
         tenant.mean_inflation += (inflation - tenant.mean_inflation) * MEAN_SAMPLE_WEIGHT;
         let is_link_free = tenant.mean_inflation < RELEASE_INFLATION && !self.has_had_queue();
@@ -172,6 +179,8 @@ impl MissControl {
             Some(_) if is_released => flow.window = None,
             Some(window) => {
                 window.record_inflation(size, inflation - INFLATION_ALLOWANCE, bytes_in_flight);
+                // Behind a long queue, the tenant would otherwise get less than those that are not busy.
+                window.raise_to(BUSY_BYTES / 2.0 * latency.div_duration_f64(DECAY_TIME));
             }
             None => {}
         }

@@ -554,7 +554,9 @@ impl Permit {
         if self.lane == Lane::Read && !state.tuning.scheduler_disabled {
             let inflation = state.congestion.compute_inflation(latency);
             state.queues[self.lane as usize].update_flow(self.flow_id, |flow| match inflation {
-                Some(value) => (state.misses).update_window(self.flow_id, flow, self.size, value),
+                Some(value) => {
+                    (state.misses).update_window(self.flow_id, flow, self.size, latency, value)
+                }
                 None => flow.window = None,
             });
             state.notify_waiters(self.lane);

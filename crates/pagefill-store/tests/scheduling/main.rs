@@ -1,6 +1,7 @@
 //! The scheduler against a model of the network. Time is virtual, so no result depends on the
 //! machine's speed.
 
+mod baseline;
 mod fill;
 #[path = "../support/network.rs"]
 mod network;
