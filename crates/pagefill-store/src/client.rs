@@ -57,9 +57,14 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(backends: Backends, key_prefix: String, tuning: Tuning) -> Self {
+    pub fn new(
+        backends: Backends,
+        key_prefix: String,
+        tuning: Tuning,
+        cpu_pressure: Arc<CpuPressure>,
+    ) -> Self {
         Self {
-            scheduler: Scheduler::new(tuning.clone(), backends.clock.clone()),
+            scheduler: Scheduler::new(tuning.clone(), backends.clock.clone(), cpu_pressure.clone()),
             backends,
             key_prefix,
             hedging: Mutex::new(HedgePolicy::new()),
@@ -70,7 +75,7 @@ impl Client {
             )),
             last_upload: Mutex::new(None),
             reachability: Arc::new(Mutex::new(Reachability::new())),
-            cpu_pressure: Arc::default(),
+            cpu_pressure,
             waits_for_slow_store: false.into(),
             is_isolated: false,
             tuning,
@@ -85,9 +90,9 @@ impl Client {
             self.backends.create_isolated_backends()?,
             self.key_prefix.clone(),
             self.tuning.clone(),
+            self.cpu_pressure.clone(),
         );
         (client.reachability, client.is_isolated) = (self.reachability.clone(), true);
-        client.cpu_pressure = self.cpu_pressure.clone();
         Ok(client)
     }
 

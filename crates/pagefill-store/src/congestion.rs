@@ -260,6 +260,10 @@ impl CongestionControl {
         }
     }
 
+    pub fn get_baseline_latency(&self) -> Duration {
+        Duration::from_secs_f64(self.baseline.get_latency_s())
+    }
+
     pub fn has_baseline(&self) -> bool {
         self.baseline.has_estimate()
     }

@@ -21,6 +21,8 @@ const MAXIMUM_FAILOVER_TENANT_BYTES: u64 = 32 << 10;
 const MAXIMUM_FAILOVER_WRITE_BYTES: u64 = 256 << 10;
 /// A long tail hardly ever delays two attempts by this much.
 pub(crate) const OVERLOAD_LATENCY: Duration = Duration::from_millis(250);
+/// An immediate hedge saves less than this. Beyond it, its CPU time delays other requests by more.
+const MAXIMUM_CPU_DELAY: Duration = Duration::from_millis(20);
 const SUSPENSION: Duration = Duration::from_secs(2);
 /// A store that keeps throttling would throttle a failover's burst, so that is not hedged for up to this long.
 const MAXIMUM_FAILOVER_SUSPENSION: Duration = Duration::from_secs(600);
@@ -83,6 +85,7 @@ impl HedgePolicy {
         !self.is_suspended()
             && !load.is_link_contended
             && load.path_latency.is_zero()
+            && load.cpu_delay < MAXIMUM_CPU_DELAY
             && load.request_count <= MAXIMUM_SERVER_REQUEST_COUNT
             && load.bytes <= MAXIMUM_SERVER_BYTES
             && !(load.is_failover && load.tenant_bytes > maximum_failover_bytes)

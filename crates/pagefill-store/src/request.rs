@@ -293,7 +293,8 @@ impl Request {
         }
         // Behind a long queue every request is late, and a copy would only lengthen it.
         let queue_latency = OVERLOAD_LATENCY * u32::from(permit.load.expects_long_queue);
-        let late_threshold = self.get_late_threshold(permit.load.path_latency.max(queue_latency));
+        let late_threshold = self.get_late_threshold(permit.load.path_latency.max(queue_latency))
+            + permit.load.cpu_delay;
         let mut hedge_interval = late_threshold;
         let mut next_attempt_at = Instant::now() + hedge_interval;
         let max = match self.client.is_isolated {

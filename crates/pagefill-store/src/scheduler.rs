@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use pagefill_runtime::CpuPressure;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
@@ -38,6 +39,12 @@ const FAILOVER_BURST_DURATION: Duration = Duration::from_secs(5);
 const YIELD_BUDGET: (f64, f64) = (2.0, 0.5);
 /// A timer's lateness up to this does not lower the fill's rate below its cap.
 const TIMER_LATENESS: Duration = Duration::from_millis(4);
+/// A measured latency includes this many waits of a ready task: to send the request and to receive the reply.
+const TASK_WAIT_COUNT: u32 = 2;
+/// While requests wait for the CPU, background reads have this rate, which takes about a tenth of a core.
+const PRESSURE_BYTES_PER_S: f64 = 12e6;
+/// A request takes as much CPU time as this many bytes do.
+const REQUEST_OVERHEAD_BYTES: u64 = 32 << 10;
 
 /// A queue with its own connection limit, so that no lane can exhaust another's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +101,8 @@ pub(crate) struct Load {
     pub is_link_contended: bool,
     /// The latency of the tenant's latest reply if that came from behind a queue, or else zero.
     pub path_latency: Duration,
+    /// What the server's own waits for the CPU add to a request's latency.
+    pub cpu_delay: Duration,
 }
 
 struct State {
@@ -101,8 +110,9 @@ struct State {
     congestion: CongestionControl,
     misses: MissControl,
     slow_paths: SlowPaths,
+    cpu_pressure: Arc<CpuPressure>,
     tuning: Tuning,
-    /// The end of the pause after a request that exceeded the background window.
+    /// The end of the pause after a request that exceeded the background window, or met CPU pressure.
     next_background_at: Instant,
     /// When the cap on the fill's rate allows the next read.
     next_fill_at: Instant,
@@ -121,6 +131,17 @@ impl State {
 
     fn has_failure_within(&self, duration: Duration) -> bool {
         (self.failed_at).is_some_and(|failed_at| failed_at.elapsed() < duration)
+    }
+
+    fn get_cpu_delay(&self) -> Duration {
+        TASK_WAIT_COUNT * self.cpu_pressure.get_delay()
+    }
+
+    /// Returns the store's part of a measured `latency`. The rest is an estimate, and so never
+    /// takes it below the baseline.
+    fn remove_cpu_delay(&self, latency: Duration) -> Duration {
+        let minimum = latency.min(self.congestion.get_baseline_latency());
+        latency.saturating_sub(self.get_cpu_delay()).max(minimum)
     }
 
     fn count_background_bytes(&self) -> u64 {
@@ -216,7 +237,7 @@ fn divide_read(size: u64, part_bytes: f64) -> u64 {
 pub(crate) struct Scheduler(Arc<Mutex<State>>);
 
 impl Scheduler {
-    pub fn new(tuning: Tuning, clock: Arc<StoreClock>) -> Self {
+    pub fn new(tuning: Tuning, clock: Arc<StoreClock>, cpu_pressure: Arc<CpuPressure>) -> Self {
         let now = Instant::now();
         let create_queue = |limit| match tuning.scheduler_disabled {
             true => FairQueue::new(usize::MAX),
@@ -227,6 +248,7 @@ impl Scheduler {
             congestion: CongestionControl::new(clock),
             misses: MissControl::new(),
             slow_paths: SlowPaths::new(),
+            cpu_pressure,
             tuning,
             next_background_at: now,
             next_fill_at: now,
@@ -315,6 +337,7 @@ impl Scheduler {
     /// Reports the first-byte latency of any attempt to read.
     pub fn record_latency(&self, latency: Duration, sampling: Sampling) {
         let mut state = self.0.lock();
+        let latency = state.remove_cpu_delay(latency);
         if let Some(inflation) = state.congestion.compute_inflation(latency) {
             state.misses.record_latency(latency, inflation);
         }
@@ -381,6 +404,7 @@ impl Waiter {
                 && size > SMALL_REQUEST_BYTES
                 && state.has_failure_within(FAILOVER_BURST_DURATION));
         let is_failover = state.has_failure_within(YIELD_DURATION);
+        let cpu_delay = state.get_cpu_delay();
         let queue = &mut state.queues[self.lane as usize];
         let load = Load {
             tenant_bytes: queue.record_send(self.ticket.flow_id, cost),
@@ -391,6 +415,7 @@ impl Waiter {
             is_link_contended,
             path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
             expects_long_queue,
+            cpu_delay,
         };
         state.notify_waiters(self.lane);
         Permit {
@@ -463,7 +488,10 @@ impl Waiter {
             Lane::Fill => 0,
             _ => state.maintenance_streak + 1,
         };
-        state.next_background_at = now + charge.server_pause.unwrap_or_default();
+        let cpu_pause = (state.cpu_pressure.is_high()).then(|| {
+            Duration::from_secs_f64((size + REQUEST_OVERHEAD_BYTES) as f64 / PRESSURE_BYTES_PER_S)
+        });
+        state.next_background_at = now + charge.server_pause.max(cpu_pause).unwrap_or_default();
         self.schedule_resumption(charge.tenant_pause);
         if let Some(mb_per_s) = state.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
             let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));
@@ -497,6 +525,7 @@ impl Permit {
     /// Reports the latency of the attempt that ended the call.
     pub fn record_reply(&self, latency: Duration) {
         let state = &mut *self.scheduler.0.lock();
+        let latency = state.remove_cpu_delay(latency);
         state.slow_paths.record_wait(self.flow_id, latency, true);
         let latency = state.slow_paths.get_delay(self.flow_id).wait;
         state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
@@ -551,6 +580,7 @@ impl Permit {
     /// the background's windows keep their size.
     pub fn record_first_byte(&self, latency: Duration) {
         let state = &mut *self.scheduler.0.lock();
+        let latency = state.remove_cpu_delay(latency);
         if self.lane == Lane::Read && !state.tuning.scheduler_disabled {
             let inflation = state.congestion.compute_inflation(latency);
             state.queues[self.lane as usize].update_flow(self.flow_id, |flow| match inflation {

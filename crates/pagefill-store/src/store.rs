@@ -105,7 +105,7 @@ impl Store {
     }
 
     fn new(backends: Backends, key_prefix: String, tuning: Tuning) -> Self {
-        let client = Arc::new(Client::new(backends, key_prefix, tuning));
+        let client = Arc::new(Client::new(backends, key_prefix, tuning, Arc::default()));
         Self {
             client,
             location: Arc::default(),

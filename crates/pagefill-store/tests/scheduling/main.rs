@@ -2,6 +2,7 @@
 //! machine's speed.
 
 mod baseline;
+mod cpu_pressure;
 mod fill;
 #[path = "../support/network.rs"]
 mod network;
