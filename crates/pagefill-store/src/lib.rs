@@ -8,6 +8,7 @@
 mod attempt;
 mod backend;
 mod baseline;
+mod cancellation;
 mod client;
 mod clock;
 mod congestion;
@@ -32,6 +33,7 @@ mod store;
 mod token_bucket;
 mod window;
 
+pub use cancellation::cancel_while_queued;
 pub use clock::StoreClock;
 pub use error::StoreError;
 pub use listing::ListEntry;

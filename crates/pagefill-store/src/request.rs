@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Priority, StoreError,
     attempt::Attempt,
+    cancellation::find_sent_flag,
     client::{Client, UploadSample},
     error::Failure,
     hedging::OVERLOAD_LATENCY,
@@ -238,7 +239,7 @@ impl Request {
         T: Send + 'static,
         F: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let request = self.clone();
+        let (request, has_sent) = (self.clone(), find_sent_flag());
         let work = async move {
             let permit = match permit {
                 Some(permit) => permit,
@@ -247,6 +248,7 @@ impl Request {
                     request.acquire_permit(&waiter, request.size, false).await?
                 }
             };
+            has_sent.inspect(|flag| flag.store(true, Relaxed));
             request.race_attempts(Arc::new(permit), send).await
         };
         let result = self.run_task(work).await;

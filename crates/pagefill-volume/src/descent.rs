@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use futures::FutureExt;
 use pagefill_format::{LayerId, PageNumber, PageSource, btree::BtreePage};
 use pagefill_storage::{Layer, LayerStack};
 use pagefill_store::Priority;
@@ -88,9 +87,7 @@ impl Volume {
             return None;
         }
         let permit = budget.clone().try_acquire_many_owned(length).ok()?;
-        let read = self.start_read(layer, range, 0, Priority::Urgent);
-        tokio::spawn(read.clone().map(move |_| drop(permit)));
-        Some(read)
+        Some(self.start_charged_read(layer, range, 0, Priority::Urgent, Some(permit)))
     }
 
     /// Starts reading the interior page `page_number`, with its leaves unless it is divided.

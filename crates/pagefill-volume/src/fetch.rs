@@ -9,10 +9,13 @@ use futures::{
 };
 use pagefill_format::{LayerId, PageNumber};
 use pagefill_storage::{FrameRun, Layer, LayerStack, run_blocking};
-use pagefill_store::Priority;
+use pagefill_store::{Priority, cancel_while_queued};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use crate::{Volume, VolumeError};
 
@@ -30,9 +33,8 @@ const MAX_INLINE_DECODING_BYTES: u64 = 32 << 10;
 /// A longer read that a client waits for is decoded in pieces of this size, on several threads.
 const URGENT_DECODING_BYTES: usize = 384 << 10;
 const URGENT_DECODING_THREAD_COUNT: usize = 4;
-/// This many misses that have waited this long are a backlog, and not the store's long tail.
+/// This many late misses are a backlog, and not the store's long tail.
 const BACKLOG_READ_COUNT: usize = 4;
-const BACKLOG_DELAY: Duration = Duration::from_secs(1);
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Resolves once the pages of a ranged read are readable.
@@ -44,9 +46,12 @@ struct ListedRead {
     missed_at: Option<Instant>,
 }
 
-/// Foreground reads in flight, by layer, start and end. Fill reads are not listed: a miss never waits for one.
+/// The layer, start and end of a read.
+type ReadKey = (LayerId, u64, u64);
+
+/// Foreground reads in flight. Fill reads are not listed: a miss never waits for one.
 #[derive(Default)]
-pub(crate) struct PendingReads(Mutex<BTreeMap<(LayerId, u64, u64), ListedRead>>);
+pub(crate) struct PendingReads(Mutex<BTreeMap<ReadKey, ListedRead>>);
 
 impl PendingReads {
     /// Returns a read that covers `range`, if one starts at or just before it.
@@ -59,6 +64,15 @@ impl PendingReads {
         earlier_reads
             .find(|((_, _, end), _)| *end >= range.end)
             .map(|(_, listed)| listed.read.clone())
+    }
+
+    /// Unlists a miss if nothing but this list holds it, and returns whether it did.
+    fn remove_abandoned_miss(&self, key: &ReadKey) -> bool {
+        let mut reads = self.0.lock();
+        let is_abandoned = (reads.get(key)).is_some_and(|listed| {
+            listed.missed_at.is_some() && listed.read.strong_count() == Some(1)
+        });
+        is_abandoned && reads.remove(key).is_some()
     }
 }
 
@@ -160,13 +174,26 @@ impl Volume {
         Ok(())
     }
 
-    /// Starts a read, or joins one that covers `range`. The read goes on if the result is dropped.
+    /// Starts a read, or joins one that covers `range`. If the result is dropped, the read goes on,
+    /// unless it is a miss that waits long in the store client's queue.
     pub(crate) fn start_read(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         range: Range<u64>,
         extra_bytes: u64,
         priority: Priority,
+    ) -> PendingRead {
+        self.start_charged_read(layer, range, extra_bytes, priority, None)
+    }
+
+    /// Like `start_read`, and holds `permit` until a new read ends.
+    pub(crate) fn start_charged_read(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+        range: Range<u64>,
+        extra_bytes: u64,
+        priority: Priority,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> PendingRead {
         let end = (range.end + extra_bytes).min(layer.get_frame_range().end);
         let key = (layer.get_id(), range.start, end.max(range.end));
@@ -175,8 +202,12 @@ impl Volume {
         }
         // The lock is held until the read is listed, so that the task cannot unlist it first.
         let mut pending_reads = self.pending_reads.0.lock();
+        if let Some(listed) = pending_reads.get(&key) {
+            return listed.read.clone();
+        }
         let (volume, layer) = (self.clone(), layer.clone());
         let task = tokio::spawn(async move {
+            let _permit = permit;
             let read = async {
                 let is_inline = range.end - range.start + extra_bytes <= MAX_INLINE_DECODING_BYTES;
                 let frames = layer.read_frames(range, extra_bytes, priority).await?;
@@ -205,7 +236,11 @@ impl Volume {
                     .try_for_each_concurrent(thread_count, stage_part)
                     .await
             };
-            let result = read.await;
+            let abandon = || volume.pending_reads.remove_abandoned_miss(&key);
+            let Some(result) = cancel_while_queued(read, abandon).await else {
+                metrics::counter!("pagefill_cancelled_misses_total").increment(1);
+                return Ok(());
+            };
             volume.pending_reads.0.lock().remove(&key);
             result
         });
@@ -221,14 +256,15 @@ impl Volume {
         read
     }
 
-    /// Returns whether, after a peer's failure, this tenant misses more than its share of the link carries.
-    pub fn has_miss_backlog(&self) -> bool {
+    /// Returns whether, after a peer's failure, this tenant misses so much more than its share of the
+    /// link carries that its misses wait for longer than `delay`.
+    pub fn has_miss_backlog(&self, delay: Duration) -> bool {
         if !self.log.bucket.store.is_link_scarce() {
             return false;
         }
         let (reads, now) = (self.pending_reads.0.lock(), Instant::now());
         let miss_times = reads.values().filter_map(|listed| listed.missed_at);
-        let mut overdue_times = miss_times.filter(|time| now - *time > BACKLOG_DELAY);
+        let mut overdue_times = miss_times.filter(|time| now - *time > delay);
         overdue_times.nth(BACKLOG_READ_COUNT - 1).is_some()
     }
 

@@ -6,6 +6,7 @@
 use std::{
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::OptionFuture};
@@ -29,6 +30,9 @@ use crate::{
 };
 
 const BYTES_PER_REQUEST_UNIT: usize = 256 << 10;
+/// Behind misses that have waited for less, no request is refused. Behind those that have waited for more, any is.
+const MIN_MISS_BACKLOG: Duration = Duration::from_secs(1);
+const MAX_MISS_BACKLOG: Duration = Duration::from_secs(5);
 
 struct TenantState {
     account: Arc<Account>,
@@ -177,9 +181,11 @@ impl Admission {
         &self,
         replica: &Replica,
         byte_count: usize,
+        deadline: Instant,
     ) -> Result<Permit, RequestError> {
-        // Its misses would queue until its deadline, and be read although nobody waits for them.
-        if replica.volume.has_miss_backlog() {
+        // A request may need two rounds of misses. If it expired between them, it would waste the first.
+        let max_delay = ((deadline - Instant::now()) / 2).clamp(MIN_MISS_BACKLOG, MAX_MISS_BACKLOG);
+        if replica.volume.has_miss_backlog(max_delay) {
             let message = "the tenant's misses exceed its share of the object store's bandwidth";
             return Err(report_overload(
                 "store_bandwidth",

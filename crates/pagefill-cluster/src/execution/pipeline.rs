@@ -219,9 +219,11 @@ impl Executor {
                 return Ok(outcome);
             }
         }
-        let _permits = self
-            .admission
-            .admit_cold_request(&replica, pipeline.requests.get_byte_count())?;
+        let _permits = self.admission.admit_cold_request(
+            &replica,
+            pipeline.requests.get_byte_count(),
+            job.start_deadline,
+        )?;
         let misses = limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?;
         self.run_prefetched_job(job, misses).await
     }
@@ -244,6 +246,7 @@ impl Executor {
         pipeline: &Pipeline,
     ) -> Result<EarlyRun, RequestError> {
         let (replica, workload) = (&job.replica.clone(), job.workload.clone());
+        let deadline = job.start_deadline;
         if self.check_grant(replica, pipeline.grant).is_err() {
             return Ok(EarlyRun::Skipped);
         }
@@ -257,9 +260,11 @@ impl Executor {
         };
         Ok(match result {
             Ok(outcome) if outcome.is_aborted => {
-                let permits = self
-                    .admission
-                    .admit_cold_request(replica, pipeline.requests.get_byte_count())?;
+                let permits = self.admission.admit_cold_request(
+                    replica,
+                    pipeline.requests.get_byte_count(),
+                    deadline,
+                )?;
                 EarlyRun::Prefetched(permits, replica.database.prefetch(&workload).await)
             }
             Ok(outcome) => EarlyRun::Finished(state, outcome.into()),

@@ -6,12 +6,13 @@ use futures::future::join_all;
 use object_store::{memory::InMemory, throttle::ThrottledStore};
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
 use pagefill_store::{Priority, Store};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{server::*, support::*};
 
 const PAGE_SIZE: usize = 4096;
 const ROOT: PageNumber = 2;
+const SECOND: Duration = Duration::from_secs(1);
 
 /// Imports a table whose root has five children, each above about 2 MB of leaves.
 async fn import_table(store: &Store) -> Owner {
@@ -24,6 +25,11 @@ async fn import_table(store: &Store) -> Owner {
     connection.execute_batch(sql).unwrap();
     let pages = Pages::read(file.path(), PAGE_SIZE);
     Owner::import(store, "app", pages, Duration::ZERO).await
+}
+
+fn list_children(owner: &Owner, page_number: PageNumber) -> Vec<PageNumber> {
+    let page = &owner.get_pages().0[page_number as usize - 1];
+    (BtreePage::parse(page_number, page, PAGE_SIZE).unwrap()).list_children()
 }
 
 #[tokio::test(start_paused = true)]
@@ -42,20 +48,16 @@ async fn queue_after_a_failure_ends_descents_and_overdue_misses_are_a_backlog() 
             store.get(&manifest_key, Priority::Commit).await.unwrap();
         }
     };
-    let list_children = |page_number: PageNumber| {
-        let page = &owner.get_pages().0[page_number as usize - 1];
-        (BtreePage::parse(page_number, page, PAGE_SIZE).unwrap()).list_children()
-    };
     let fetch_page = async |page_number| {
         let fetch = volume.fetch_pages(vec![page_number], Default::default());
         fetch.await.unwrap();
     };
     let is_last_leaf_local = |parent| {
         volume
-            .read_page(*list_children(parent).last().unwrap())
+            .read_page(*list_children(&owner, parent).last().unwrap())
             .is_ok()
     };
-    let parents = list_children(ROOT);
+    let parents = list_children(&owner, ROOT);
     volume.download_indexes().await.unwrap();
     sample_latency(100).await;
 
@@ -71,15 +73,48 @@ async fn queue_after_a_failure_ends_descents_and_overdue_misses_are_a_backlog() 
     assert!(!is_last_leaf_local(parents[1]));
 
     set_latency_ms(2000);
-    let leaves = list_children(parents[1]).into_iter().skip(10).step_by(20);
+    let leaves = list_children(&owner, parents[1])
+        .into_iter()
+        .skip(10)
+        .step_by(20);
     let sample_backlog = async {
         sleep(Duration::from_millis(500)).await;
-        let has_early_backlog = volume.has_miss_backlog();
-        sleep(Duration::from_secs(1)).await;
-        [has_early_backlog, volume.has_miss_backlog()]
+        let has_early_backlog = volume.has_miss_backlog(SECOND);
+        sleep(SECOND).await;
+        let [has_backlog, has_long_backlog] =
+            [SECOND, 2 * SECOND].map(|delay| volume.has_miss_backlog(delay));
+        [has_early_backlog, has_backlog, has_long_backlog]
     };
     let (_, samples) = tokio::join!(join_all(leaves.take(8).map(&fetch_page)), sample_backlog);
-    assert_eq!(samples, [false, true]);
+    assert_eq!(samples, [false, true, false]);
     sleep(Duration::from_millis(100)).await;
-    assert!(store.is_link_scarce() && !volume.has_miss_backlog());
+    assert!(store.is_link_scarce() && !volume.has_miss_backlog(SECOND));
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_misses_without_a_waiter_are_cancelled_and_sent_ones_arrive() {
+    let backend = Arc::new(ThrottledStore::new(InMemory::new(), Default::default()));
+    let store = Store::from_object_store(backend.clone(), Default::default());
+    let owner = import_table(&store).await;
+    let server = Server::start_follower(&owner, &Disk::new()).await;
+    let volume = &server.volume;
+    volume.download_indexes().await.unwrap();
+    // After one such reply, the tenant may have 16 small reads in flight.
+    backend.config_mut(|config| config.wait_get_per_call = 3 * SECOND);
+    let manifest_key = server.log.bucket.format_key("manifest");
+    store.get(&manifest_key, Priority::Commit).await.unwrap();
+
+    let parents = list_children(&owner, ROOT).into_iter();
+    let leaves = parents.flat_map(|parent| list_children(&owner, parent));
+    let leaves = Vec::from_iter(leaves.step_by(40).take(40));
+    let fetch_page = |page: &PageNumber| volume.fetch_pages(vec![*page], Default::default());
+    let abandoned_fetches = timeout(SECOND, join_all(leaves.iter().map(fetch_page)));
+    let (abandoned, awaited) = tokio::join!(biased; abandoned_fetches, fetch_page(&leaves[39]));
+    assert!(abandoned.is_err() && awaited.is_ok());
+    sleep(30 * SECOND).await;
+    let local_leaves = leaves
+        .iter()
+        .filter(|leaf| volume.read_page(**leaf).is_ok());
+    assert_eq!(local_leaves.count(), 16 + 1);
+    fetch_page(&leaves[30]).await.unwrap();
 }
