@@ -10,10 +10,12 @@ use std::{
     time::Duration,
 };
 
-use tokio::{sync::Notify, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
-    congestion::IDLE_TIMEOUT, expiring_map::ExpiringMap, scheduler::SMALL_REQUEST_BYTES,
+    congestion::IDLE_TIMEOUT,
+    expiring_map::ExpiringMap,
+    scheduler::{SMALL_REQUEST_BYTES, WaiterSlot},
     window::Window,
 };
 
@@ -48,7 +50,7 @@ enum SizeClass {
 /// The requests of one tenant in one lane.
 #[derive(Default)]
 pub(crate) struct Flow {
-    waiters: BTreeMap<WaiterOrder, Arc<Notify>>,
+    waiters: BTreeMap<WaiterOrder, Arc<WaiterSlot>>,
     /// A flow sends only while none of a higher rank may.
     rank: i8,
     /// When the flow became active or last sent a request, as a sequence number.
@@ -210,7 +212,7 @@ impl FairQueue {
         self.update_flow(flow_id, |flow| flow.rank = rank);
     }
 
-    pub fn insert_waiter(&mut self, flow_id: u64, size: u64, notify: Arc<Notify>) -> Ticket {
+    pub fn insert_waiter(&mut self, flow_id: u64, size: u64, slot: Arc<WaiterSlot>) -> Ticket {
         self.sequence_number += 1;
         let class = match size {
             0 => SizeClass::Unknown,
@@ -218,7 +220,7 @@ impl FairQueue {
             _ => SizeClass::Large,
         };
         let order = (class, self.sequence_number);
-        self.update_flow(flow_id, |flow| flow.waiters.insert(order, notify));
+        self.update_flow(flow_id, |flow| flow.waiters.insert(order, slot));
         Ticket { flow_id, order }
     }
 
@@ -236,16 +238,16 @@ impl FairQueue {
     /// Returns the waiter that is next, unless the lane has no free connection.
     ///
     /// If `is_window_full`, only flows that may bypass blocked requests are considered.
-    pub fn find_first_waiter(&self, is_window_full: bool) -> Option<(Ticket, &Notify)> {
+    pub fn find_first_waiter(&self, is_window_full: bool) -> Option<(Ticket, &Arc<WaiterSlot>)> {
         let [unrestricted, restricted] = self.ready_flows.each_ref().map(|sets| {
             let sets = &sets[usize::from(is_window_full)..];
             sets.iter().filter_map(ReadySet::first).min()
         });
         let restricted = restricted.filter(|_| self.has_restricted_capacity());
         let &(.., flow_id) = unrestricted.into_iter().chain(restricted).min()?;
-        let (&order, notify) = self.flows[&flow_id].waiters.first_key_value()?;
+        let (&order, slot) = self.flows[&flow_id].waiters.first_key_value()?;
         let is_free = self.request_count < self.request_limit;
-        is_free.then_some((Ticket { flow_id, order }, notify))
+        is_free.then_some((Ticket { flow_id, order }, slot))
     }
 
     /// Returns the flow's bytes in flight, this request included.

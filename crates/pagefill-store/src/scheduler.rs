@@ -81,6 +81,12 @@ impl Lane {
         }
     }
 
+    /// Returns whether the task that makes room also admits the waiters. In the other lanes each
+    /// waiter wakes the next, so they admit only a few requests for each pass of a busy runtime.
+    fn admits_for_waiters(self) -> bool {
+        self <= Self::List
+    }
+
     /// Returns whether a window governs this lane, so that its reads are divided.
     pub fn has_window(self) -> bool {
         (Self::Prefetch..=Self::Fill).contains(&self)
@@ -103,6 +109,23 @@ pub(crate) struct Load {
     pub path_latency: Duration,
     /// What the server's own waits for the CPU add to a request's latency.
     pub cpu_delay: Duration,
+}
+
+/// A request that counts as in flight, until a `Permit` takes it over.
+struct Admission {
+    size: u64,
+    cost: u64,
+    /// The tenant sends nothing else in the lane for this long.
+    pause: Option<Duration>,
+    load: Load,
+}
+
+/// What a `Waiter` shares with its queue.
+#[derive(Default)]
+pub(crate) struct WaiterSlot {
+    size: u64,
+    notify: Notify,
+    admission: Mutex<Option<Admission>>,
 }
 
 struct State {
@@ -176,7 +199,7 @@ impl State {
         self.fills_window(lane, self.get_queue(lane).bytes_in_flight)
     }
 
-    fn find_first_waiter(&self, lane: Lane) -> Option<(Ticket, &Notify)> {
+    fn find_first_waiter(&self, lane: Lane) -> Option<(Ticket, &Arc<WaiterSlot>)> {
         (self.get_queue(lane)).find_first_waiter(self.is_window_full(lane))
     }
 
@@ -217,12 +240,136 @@ impl State {
         }
     }
 
-    /// Wakes the waiters whose admission can depend on a change in `lane`.
-    fn notify_waiters(&self, lane: Lane) {
+    /// Counts a request for `size` bytes or, if `is_divisible`, for a part of them, as in flight.
+    fn admit_request(
+        &mut self,
+        lane: Lane,
+        flow_id: u64,
+        size: u64,
+        is_divisible: bool,
+    ) -> Admission {
+        let is_busy = lane == Lane::Read && self.misses.record_miss(flow_id, size);
+        let (size, (cost, pause)) = match lane {
+            _ if self.tuning.scheduler_disabled => (size, (size, None)),
+            Lane::Maintenance | Lane::Fill => {
+                self.charge_background_read(lane, flow_id, size, is_divisible)
+            }
+            Lane::Prefetch if is_divisible => {
+                // The blocked requests may be in a queue on the link, which a large part would lengthen.
+                let is_probe =
+                    self.is_window_full(lane) && (self.get_queue(lane)).is_probe_required(flow_id);
+                let size = match is_probe {
+                    true => size.min(SMALL_REQUEST_BYTES),
+                    false => divide_read(size, self.congestion.get_prefetch_part_bytes()),
+                };
+                (size, (size, None))
+            }
+            Lane::Read => (size, self.charge_miss(flow_id, size, is_busy)),
+            _ => (size, (size, None)),
+        };
+        let is_link_contended = lane == Lane::Read
+            && (self.misses.has_long_queue()
+                || self.get_queue(lane).has_flow_window(flow_id)
+                || (is_busy && (self.misses.has_queue() || self.congestion.is_recovering())));
+        let expects_long_queue = self.misses.has_long_queue()
+            || (lane == Lane::Read
+                && size > SMALL_REQUEST_BYTES
+                && self.has_failure_within(FAILOVER_BURST_DURATION));
+        let is_failover = self.has_failure_within(YIELD_DURATION);
+        let cpu_delay = self.get_cpu_delay();
+        let queue = &mut self.queues[lane as usize];
+        let load = Load {
+            tenant_bytes: queue.record_send(flow_id, cost),
+            request_count: queue.request_count,
+            bytes: queue.bytes_in_flight,
+            is_failover,
+            is_write: lane == Lane::Write,
+            is_link_contended,
+            path_latency: self.slow_paths.get_delay(flow_id).latency,
+            expects_long_queue,
+            cpu_delay,
+        };
+        Admission {
+            size,
+            cost,
+            pause,
+            load,
+        }
+    }
+
+    /// Returns the bytes that a miss occupies, and its tenant's pause. `is_busy` concerns that tenant.
+    fn charge_miss(&mut self, flow_id: u64, size: u64, is_busy: bool) -> (u64, Option<Duration>) {
+        let needs_window = is_busy
+            && self.congestion.has_baseline()
+            && (self.misses.has_queue() || self.has_failure_within(FAILOVER_BURST_DURATION));
+        self.queues[Lane::Read as usize].update_flow(flow_id, |flow| {
+            if needs_window {
+                self.misses.start_window(flow_id, flow);
+            }
+            let Some(window) = &flow.window else {
+                return (size, None);
+            };
+            let charge = self.congestion.charge_limited_miss(size, window);
+            // On a free link, the pause after a large read would only delay the tenant.
+            let pause = charge.tenant_pause.filter(|_| self.misses.has_queue());
+            flow.is_paused = pause.is_some();
+            (charge.cost, pause)
+        })
+    }
+
+    /// Returns the size of the request, the bytes that it occupies in the windows, and its tenant's pause.
+    fn charge_background_read(
+        &mut self,
+        lane: Lane,
+        flow_id: u64,
+        size: u64,
+        is_divisible: bool,
+    ) -> (u64, (u64, Option<Duration>)) {
+        let now = Instant::now();
+        let tenant_count = self.get_queue(Lane::Maintenance).get_flow_count()
+            + self.get_queue(Lane::Fill).get_flow_count();
+        let (size, charge) = self.queues[lane as usize].update_flow(flow_id, |flow| {
+            let congestion = &mut self.congestion;
+            let window = congestion.prepare_tenant_window(&mut flow.window, tenant_count);
+            let size = match is_divisible {
+                true => divide_read(size, congestion.get_background_part_bytes(window)),
+                false => size,
+            };
+            let charge = congestion.charge_background_read(size, window);
+            flow.is_paused = charge.tenant_pause.is_some();
+            (size, charge)
+        });
+        self.maintenance_streak = match lane {
+            Lane::Fill => 0,
+            _ => self.maintenance_streak + 1,
+        };
+        let cpu_pause = (self.cpu_pressure.is_high()).then(|| {
+            Duration::from_secs_f64((size + REQUEST_OVERHEAD_BYTES) as f64 / PRESSURE_BYTES_PER_S)
+        });
+        self.next_background_at = now + charge.server_pause.max(cpu_pause).unwrap_or_default();
+        if let Some(mb_per_s) = self.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
+            let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));
+            self.next_fill_at = now - (now - self.next_fill_at).min(TIMER_LATENESS) + interval;
+        }
+        (size, (charge.cost, charge.tenant_pause))
+    }
+
+    /// Admits or wakes the waiters whose admission can depend on a change in `lane`.
+    fn notify_waiters(&mut self, lane: Lane) {
+        if lane.admits_for_waiters() {
+            while let Some((ticket, slot)) = self.find_first_waiter(lane) {
+                let slot = slot.clone();
+                let admission = self.admit_request(lane, ticket.flow_id, slot.size, false);
+                self.queues[lane as usize].remove_waiter(ticket);
+                *slot.admission.lock() = Some(admission);
+                slot.notify.notify_one();
+            }
+            return;
+        }
         let others = [Lane::Maintenance, Lane::Fill].into_iter();
         for lane in others.filter(|_| lane.has_window()).chain([lane]) {
-            if let Some((_, notify)) = self.find_first_waiter(lane) {
-                notify.notify_one();
+            if let Some((_, slot)) = self.find_first_waiter(lane) {
+                slot.notify.notify_one();
             }
         }
     }
@@ -261,19 +408,25 @@ impl Scheduler {
 
     /// Queues a request for `size` bytes of tenant `flow_id`.
     pub fn enqueue_request(&self, lane: Lane, flow_id: u64, size: u64) -> Waiter {
-        let notify = Arc::new(Notify::new());
+        let slot = Arc::new(WaiterSlot {
+            size,
+            ..WaiterSlot::default()
+        });
         let state = &mut *self.0.lock();
         let queue = &mut state.queues[lane as usize];
-        let ticket = queue.insert_waiter(flow_id, size, notify.clone());
+        let ticket = queue.insert_waiter(flow_id, size, slot.clone());
         let latency = state.slow_paths.get_delay(flow_id).wait;
         if !latency.is_zero() {
             queue.update_flow(flow_id, |flow| flow.latency = flow.latency.max(latency));
+        }
+        if lane.admits_for_waiters() {
+            state.notify_waiters(lane);
         }
         Waiter {
             scheduler: self.clone(),
             lane,
             ticket,
-            notify,
+            slot,
         }
     }
 
@@ -350,12 +503,19 @@ pub(crate) struct Waiter {
     scheduler: Scheduler,
     lane: Lane,
     ticket: Ticket,
-    notify: Arc<Notify>,
+    slot: Arc<WaiterSlot>,
 }
 
 impl Waiter {
     /// Waits until `size` bytes may be requested or, if `is_divisible`, a part of them.
     pub async fn acquire_permit(&self, size: u64, is_divisible: bool) -> Permit {
+        let notify = &self.slot.notify;
+        while self.lane.admits_for_waiters() {
+            if let Some(admission) = self.slot.admission.lock().take() {
+                return self.create_permit(admission);
+            }
+            notify.notified().await;
+        }
         loop {
             let resume_at = {
                 let mut state = self.scheduler.0.lock();
@@ -363,69 +523,30 @@ impl Waiter {
                 let is_first = first.is_some_and(|(ticket, _)| ticket == self.ticket);
                 let resume_at = state.get_resume_time(self.lane).filter(|_| is_first);
                 if is_first && resume_at.is_none() && state.has_room(self.lane) {
-                    return self.create_permit(&mut state, size, is_divisible);
+                    let admission =
+                        state.admit_request(self.lane, self.ticket.flow_id, size, is_divisible);
+                    state.notify_waiters(self.lane);
+                    return self.create_permit(admission);
                 }
                 resume_at
             };
             match resume_at {
-                Some(time) => _ = tokio::time::timeout_at(time, self.notify.notified()).await,
-                None => self.notify.notified().await,
+                Some(time) => _ = tokio::time::timeout_at(time, notify.notified()).await,
+                None => notify.notified().await,
             }
         }
     }
 
-    fn create_permit(&self, state: &mut State, size: u64, is_divisible: bool) -> Permit {
-        let flow_id = self.ticket.flow_id;
-        let is_busy = self.lane == Lane::Read && state.misses.record_miss(flow_id, size);
-        let (size, cost) = match self.lane {
-            _ if state.tuning.scheduler_disabled => (size, size),
-            Lane::Maintenance | Lane::Fill => {
-                self.charge_background_read(state, size, is_divisible)
-            }
-            Lane::Prefetch if is_divisible => {
-                // The blocked requests may be in a queue on the link, which a large part would lengthen.
-                let is_probe = state.is_window_full(self.lane)
-                    && (state.get_queue(self.lane)).is_probe_required(self.ticket.flow_id);
-                let size = match is_probe {
-                    true => size.min(SMALL_REQUEST_BYTES),
-                    false => divide_read(size, state.congestion.get_prefetch_part_bytes()),
-                };
-                (size, size)
-            }
-            Lane::Read => (size, self.charge_miss(state, size, is_busy)),
-            _ => (size, size),
-        };
-        let is_link_contended = self.lane == Lane::Read
-            && (state.misses.has_long_queue()
-                || state.get_queue(self.lane).has_flow_window(flow_id)
-                || (is_busy && (state.misses.has_queue() || state.congestion.is_recovering())));
-        let expects_long_queue = state.misses.has_long_queue()
-            || (self.lane == Lane::Read
-                && size > SMALL_REQUEST_BYTES
-                && state.has_failure_within(FAILOVER_BURST_DURATION));
-        let is_failover = state.has_failure_within(YIELD_DURATION);
-        let cpu_delay = state.get_cpu_delay();
-        let queue = &mut state.queues[self.lane as usize];
-        let load = Load {
-            tenant_bytes: queue.record_send(self.ticket.flow_id, cost),
-            request_count: queue.request_count,
-            bytes: queue.bytes_in_flight,
-            is_failover,
-            is_write: self.lane == Lane::Write,
-            is_link_contended,
-            path_latency: state.slow_paths.get_delay(self.ticket.flow_id).latency,
-            expects_long_queue,
-            cpu_delay,
-        };
-        state.notify_waiters(self.lane);
+    fn create_permit(&self, admission: Admission) -> Permit {
+        self.schedule_resumption(admission.pause);
         Permit {
             scheduler: self.scheduler.clone(),
             lane: self.lane,
             flow_id: self.ticket.flow_id,
-            size,
-            cost,
+            size: admission.size,
+            cost: admission.cost,
             is_blocked: AtomicBool::new(false),
-            load,
+            load: admission.load,
         }
     }
 
@@ -440,71 +561,17 @@ impl Waiter {
             state.notify_waiters(lane);
         });
     }
-
-    /// Returns the bytes that a miss occupies. `is_busy` concerns its tenant.
-    fn charge_miss(&self, state: &mut State, size: u64, is_busy: bool) -> u64 {
-        let flow_id = self.ticket.flow_id;
-        let needs_window = is_busy
-            && state.congestion.has_baseline()
-            && (state.misses.has_queue() || state.has_failure_within(FAILOVER_BURST_DURATION));
-        state.queues[self.lane as usize].update_flow(flow_id, |flow| {
-            if needs_window {
-                state.misses.start_window(flow_id, flow);
-            }
-            let Some(window) = &flow.window else {
-                return size;
-            };
-            let charge = state.congestion.charge_limited_miss(size, window);
-            // On a free link, the pause after a large read would only delay the tenant.
-            let pause = charge.tenant_pause.filter(|_| state.misses.has_queue());
-            flow.is_paused = pause.is_some();
-            self.schedule_resumption(pause);
-            charge.cost
-        })
-    }
-
-    /// Returns the size of the request, and the bytes that it occupies in the windows.
-    fn charge_background_read(
-        &self,
-        state: &mut State,
-        size: u64,
-        is_divisible: bool,
-    ) -> (u64, u64) {
-        let (lane, flow_id, now) = (self.lane, self.ticket.flow_id, Instant::now());
-        let tenant_count = state.get_queue(Lane::Maintenance).get_flow_count()
-            + state.get_queue(Lane::Fill).get_flow_count();
-        let (size, charge) = state.queues[lane as usize].update_flow(flow_id, |flow| {
-            let congestion = &mut state.congestion;
-            let window = congestion.prepare_tenant_window(&mut flow.window, tenant_count);
-            let size = match is_divisible {
-                true => divide_read(size, congestion.get_background_part_bytes(window)),
-                false => size,
-            };
-            let charge = congestion.charge_background_read(size, window);
-            flow.is_paused = charge.tenant_pause.is_some();
-            (size, charge)
-        });
-        state.maintenance_streak = match lane {
-            Lane::Fill => 0,
-            _ => state.maintenance_streak + 1,
-        };
-        let cpu_pause = (state.cpu_pressure.is_high()).then(|| {
-            Duration::from_secs_f64((size + REQUEST_OVERHEAD_BYTES) as f64 / PRESSURE_BYTES_PER_S)
-        });
-        state.next_background_at = now + charge.server_pause.max(cpu_pause).unwrap_or_default();
-        self.schedule_resumption(charge.tenant_pause);
-        if let Some(mb_per_s) = state.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
-            let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));
-            state.next_fill_at = now - (now - state.next_fill_at).min(TIMER_LATENESS) + interval;
-        }
-        (size, charge.cost)
-    }
 }
 
 impl Drop for Waiter {
     fn drop(&mut self) {
         let mut state = self.scheduler.0.lock();
-        state.queues[self.lane as usize].remove_waiter(self.ticket);
+        let (queue, flow_id) = (&mut state.queues[self.lane as usize], self.ticket.flow_id);
+        queue.remove_waiter(self.ticket);
+        if let Some(admission) = self.slot.admission.lock().take() {
+            queue.update_flow(flow_id, |flow| flow.is_paused &= admission.pause.is_none());
+            queue.record_completion(flow_id, admission.cost);
+        }
         state.notify_waiters(self.lane);
     }
 }

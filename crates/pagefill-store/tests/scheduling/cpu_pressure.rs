@@ -55,3 +55,28 @@ async fn misses_are_sent_once_while_tasks_wait_long_for_the_cpu() {
         "{request_count} requests for 500 reads"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn queued_misses_are_all_sent_in_a_few_passes_of_a_busy_runtime() {
+    let (network, stores) = create_servers(1, Tuning::default());
+    // The lane takes 512 requests, so 200 more wait.
+    let start_read = |index: usize| {
+        let (store, key) = (stores[0].clone(), format!("a/{index}"));
+        tokio::spawn(async move { store.get_range(&key, 0..100, Commit).await })
+    };
+    let reads = Vec::from_iter((0..712).map(start_read));
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(network.lock().request_count, 512);
+    reads[..512].iter().for_each(|read| read.abort());
+    // This task runs once in each pass over the ready tasks.
+    let count_passes = tokio::spawn(async move {
+        let mut pass_count = 0;
+        while network.lock().request_count < 712 {
+            pass_count += 1;
+            tokio::spawn(async {}).await.unwrap();
+        }
+        pass_count
+    });
+    let pass_count = count_passes.await.unwrap();
+    assert!(pass_count <= 5, "{pass_count} passes");
+}
