@@ -36,6 +36,9 @@ const PARTS_PER_PREFETCH_WINDOW: f64 = 16.0;
 const NEGLIGIBLE_BYTES: u64 = 1_500_000;
 /// A background window that was unused for this long no longer describes the link.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Raises the target of `Maintenance` reads after a peer's failure. The working sets that standbys
+/// wait for then take the link from the fills of other servers too.
+const RECOVERY_MAINTENANCE_ALLOWANCE: f64 = 0.1;
 const MEAN_SAMPLE_WEIGHT: f64 = 0.05;
 /// The server's mean inflation above this is left to the server's window.
 const UNSHARED_INFLATION: f64 = 0.05;
@@ -251,10 +254,17 @@ impl CongestionControl {
     }
 
     /// Returns what a miss of `size` bytes occupies in `tenant_window`.
-    pub fn charge_limited_miss(&mut self, size: u64, tenant_window: &Window) -> Charge {
+    /// A failover's burst has no calibration, which would delay the tenant for samples that do not count.
+    pub fn charge_limited_miss(
+        &mut self,
+        size: u64,
+        tenant_window: &Window,
+        is_failover_burst: bool,
+    ) -> Charge {
+        let is_halved = !is_failover_burst && is_calibrating(self.clock.get_unix_time_ms());
         self.misses_busy_until = Instant::now() + IDLE_TIMEOUT;
         Charge {
-            cost: size << u32::from(is_calibrating(self.clock.get_unix_time_ms())),
+            cost: size << u32::from(is_halved),
             server_pause: None,
             tenant_pause: tenant_window.compute_pause(size, self.baseline.get_latency_s()),
         }
@@ -298,6 +308,7 @@ impl CongestionControl {
         size: u64,
         latency: Duration,
         bytes_in_flight: u64,
+        is_fill: bool,
     ) -> Option<f64> {
         // The absence of delay under half of the window says nothing about all of it.
         let sent_at_ms = (self.clock.get_unix_time_ms()).saturating_sub(latency.as_millis() as u64);
@@ -305,6 +316,8 @@ impl CongestionControl {
             return None;
         }
         let inflation = self.baseline.compute_inflation(latency);
+        let allowance =
+            RECOVERY_MAINTENANCE_ALLOWANCE * f64::from(!is_fill && self.is_recovering());
         // The window must not grow to make up for the cost of requests.
         let is_request_limited = self.get_request_cost() > 1.5 * size as f64;
         let used_bytes = if is_request_limited {
@@ -313,7 +326,7 @@ impl CongestionControl {
             bytes_in_flight
         };
         self.background
-            .record_inflation(size, inflation, used_bytes);
+            .record_inflation(size, inflation - allowance, used_bytes);
         let bytes = self.background.get_bytes();
         gauge!("pagefill_store_window_bytes", "priority" => "fill").set(bytes);
         if self.background.is_saturated() {
@@ -321,7 +334,7 @@ impl CongestionControl {
         }
         self.mean_inflation += (inflation - self.mean_inflation) * MEAN_SAMPLE_WEIGHT;
         let shared_inflation = self.mean_inflation - UNSHARED_INFLATION;
-        Some(inflation - shared_inflation.clamp(0.0, MAXIMUM_SHARED_INFLATION))
+        Some(inflation - shared_inflation.clamp(0.0, MAXIMUM_SHARED_INFLATION) - allowance)
     }
 
     /// While few reads are throttled, the cost leaves the server one read in flight, or its part of

@@ -39,6 +39,9 @@ const FAILOVER_BURST_DURATION: Duration = Duration::from_secs(5);
 const YIELD_BUDGET: (f64, f64) = (2.0, 0.5);
 /// A timer's lateness up to this does not lower the fill's rate below its cap.
 const TIMER_LATENESS: Duration = Duration::from_millis(4);
+/// Raises the target of miss windows while this server has background reads. The queue is then
+/// probably that of the fills, which shrink by themselves.
+const BACKGROUND_ALLOWANCE: f64 = 0.05;
 /// A measured latency includes this many waits of a ready task: to send the request and to receive the reply.
 const TASK_WAIT_COUNT: u32 = 2;
 /// While requests wait for the CPU, background reads have this rate, which takes about a tenth of a core.
@@ -135,8 +138,10 @@ struct State {
     slow_paths: SlowPaths,
     cpu_pressure: Arc<CpuPressure>,
     tuning: Tuning,
-    /// The end of the pause after a request that exceeded the background window, or met CPU pressure.
+    /// The end of the pause after a request that exceeded the background window.
     next_background_at: Instant,
+    /// When `PRESSURE_BYTES_PER_S` allows the next background read.
+    next_cpu_slot_at: Instant,
     /// When the cap on the fill's rate allows the next read.
     next_fill_at: Instant,
     yield_until: Instant,
@@ -174,7 +179,8 @@ impl State {
 
     /// Returns the time before which `lane` admits nothing.
     fn get_resume_time(&self, lane: Lane) -> Option<Instant> {
-        let background_at = self.yield_until.max(self.next_background_at);
+        let background_at =
+            (self.yield_until.max(self.next_background_at)).max(self.next_cpu_slot_at);
         let resume_at = match lane {
             _ if self.tuning.scheduler_disabled => return None,
             Lane::Read | Lane::Write | Lane::List | Lane::Prefetch => return None,
@@ -299,9 +305,10 @@ impl State {
 
     /// Returns the bytes that a miss occupies, and its tenant's pause. `is_busy` concerns that tenant.
     fn charge_miss(&mut self, flow_id: u64, size: u64, is_busy: bool) -> (u64, Option<Duration>) {
+        let is_failover_burst = self.has_failure_within(FAILOVER_BURST_DURATION);
         let needs_window = is_busy
             && self.congestion.has_baseline()
-            && (self.misses.has_queue() || self.has_failure_within(FAILOVER_BURST_DURATION));
+            && (self.misses.has_queue() || is_failover_burst);
         self.queues[Lane::Read as usize].update_flow(flow_id, |flow| {
             if needs_window {
                 self.misses.start_window(flow_id, flow);
@@ -309,7 +316,9 @@ impl State {
             let Some(window) = &flow.window else {
                 return (size, None);
             };
-            let charge = self.congestion.charge_limited_miss(size, window);
+            let charge = self
+                .congestion
+                .charge_limited_miss(size, window, is_failover_burst);
             // On a free link, the pause after a large read would only delay the tenant.
             let pause = charge.tenant_pause.filter(|_| self.misses.has_queue());
             flow.is_paused = pause.is_some();
@@ -343,10 +352,14 @@ impl State {
             Lane::Fill => 0,
             _ => self.maintenance_streak + 1,
         };
-        let cpu_pause = (self.cpu_pressure.is_high()).then(|| {
-            Duration::from_secs_f64((size + REQUEST_OVERHEAD_BYTES) as f64 / PRESSURE_BYTES_PER_S)
-        });
-        self.next_background_at = now + charge.server_pause.max(cpu_pause).unwrap_or_default();
+        self.next_background_at = now + charge.server_pause.unwrap_or_default();
+        if self.cpu_pressure.is_high() {
+            // Timers are late then, which must not lower the rate further.
+            let lateness = (now - self.next_cpu_slot_at).min(TIMER_LATENESS + self.get_cpu_delay());
+            let cpu_bytes = (size + REQUEST_OVERHEAD_BYTES) as f64;
+            self.next_cpu_slot_at =
+                now - lateness + Duration::from_secs_f64(cpu_bytes / PRESSURE_BYTES_PER_S);
+        }
         if let Some(mb_per_s) = self.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
             let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));
             self.next_fill_at = now - (now - self.next_fill_at).min(TIMER_LATENESS) + interval;
@@ -398,6 +411,7 @@ impl Scheduler {
             cpu_pressure,
             tuning,
             next_background_at: now,
+            next_cpu_slot_at: now,
             next_fill_at: now,
             yield_until: now,
             yield_seconds: TokenBucket::new(YIELD_BUDGET.0, YIELD_BUDGET.1),
@@ -649,7 +663,9 @@ impl Permit {
         let state = &mut *self.scheduler.0.lock();
         let latency = state.remove_cpu_delay(latency);
         if self.lane == Lane::Read && !state.tuning.scheduler_disabled {
-            let inflation = state.congestion.compute_inflation(latency);
+            let allowance = BACKGROUND_ALLOWANCE * f64::from(state.count_background_bytes() > 0);
+            let inflation =
+                (state.congestion.compute_inflation(latency)).map(|value| value - allowance);
             state.queues[self.lane as usize].update_flow(self.flow_id, |flow| match inflation {
                 Some(value) => {
                     (state.misses).update_window(self.flow_id, flow, self.size, latency, value)
@@ -669,8 +685,12 @@ impl Permit {
             let active_bytes = state.count_active_bytes(self.lane);
             (state.congestion).record_prefetch_reply(self.size, latency, active_bytes);
         } else if prefetch_bytes <= background_bytes {
-            let inflation =
-                (state.congestion).record_background_reply(self.size, latency, background_bytes);
+            let inflation = (state.congestion).record_background_reply(
+                self.size,
+                latency,
+                background_bytes,
+                self.lane == Lane::Fill,
+            );
             state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
                 if let Some((window, inflation)) = flow.window.as_mut().zip(inflation) {
                     window.record_inflation(self.size, inflation, flow.bytes_in_flight);

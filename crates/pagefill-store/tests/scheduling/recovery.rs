@@ -83,3 +83,28 @@ async fn fills_after_a_loss_neither_hold_back_a_busy_tenant_nor_stop_hedges() {
         assert!(recovery.link_use > 0.85, "{recovery:?}");
     }
 }
+
+/// A third of the servers load working sets beside their fills, and the others only fill.
+#[tokio::test(start_paused = true)]
+async fn working_sets_after_a_loss_take_the_link_from_other_servers_fills() {
+    const LINK_BYTES_PER_S: f64 = 70e6;
+    let (network, stores) = create_servers(30, Tuning::default());
+    network.lock().links = vec![Link::new(LINK_BYTES_PER_S)];
+    stores.iter().for_each(|store| store.set_server_count(600));
+    join_all(stores.iter().map(|store| measure_p99(store, "a/a", Commit))).await;
+    stores.iter().for_each(Store::yield_background);
+    let start_readers = |store, keys: [&'static str; 4], priority| {
+        keys.map(|key| Reader::start(store, key, priority, 2))
+    };
+    let start_fills = |store| start_readers(store, ["a/0", "a/1", "a/2", "a/3"], Fill);
+    let start_loads = |store| start_readers(store, ["a/4", "a/5", "a/6", "a/7"], Maintenance);
+    let _fills = Vec::from_iter(stores.iter().flat_map(start_fills));
+    let loads = Vec::from_iter(stores[..10].iter().flat_map(start_loads));
+    let initial_bytes = network.lock().sent_bytes;
+    let rates = join_all(loads.iter().map(|load| load.measure_mb_per_s(10)));
+    let (rates, p99) = tokio::join!(rates, measure_p99(&stores[29], "b/b", Commit));
+    let link_use = (network.lock().sent_bytes - initial_bytes) as f64 / 10.0 / LINK_BYTES_PER_S;
+    let load_share = rates.iter().sum::<f64>() * 1e6 / LINK_BYTES_PER_S;
+    assert!(load_share > 0.4, "{load_share:.2} of the link");
+    assert!(p99 <= 105 && link_use > 0.85, "{p99} ms at {link_use:.2}");
+}
