@@ -142,6 +142,10 @@ impl WriteAccess {
         self.admission.as_ref()?.get_size_quota()
     }
 
+    pub(crate) fn get_durable_txid(&self) -> Option<Txid> {
+        self.admission.as_ref()?.get_durable_txid()
+    }
+
     pub(crate) fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
         (self.admission.as_ref()).map_or(Ok(()), |admission| admission.admit_write(stage))
     }

@@ -31,10 +31,11 @@ impl Dependency {
     }
 
     /// Returns whether SQLite may keep its page cache for a transaction on `snapshot`.
-    pub fn start_transaction(&mut self, snapshot: &Snapshot) -> bool {
+    /// `durable_txid` may be later than the snapshot's, which counts only the bucket.
+    pub fn start_transaction(&mut self, snapshot: &Snapshot, durable_txid: Txid) -> bool {
         // A dependency on a durable commit delays nobody.
         let keeps_cache = snapshot.txid == self.cache_snapshot_txid
-            && self.cache_txid <= self.txid.max(snapshot.durable_txid);
+            && self.cache_txid <= self.txid.max(snapshot.durable_txid).max(durable_txid);
         if !keeps_cache {
             self.cache_txid = Txid::ZERO;
         }

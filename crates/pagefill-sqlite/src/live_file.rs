@@ -383,7 +383,9 @@ impl DatabaseFile for LiveFile {
         if self.volume.get_generation() != self.generation {
             return Err(VolumeError::SnapshotExpired.into());
         }
-        self.keeps_page_cache &= self.dependency.start_transaction(&transaction.snapshot)
+        let durable_txid = (self.write_access.as_ref()).and_then(WriteAccess::get_durable_txid);
+        self.keeps_page_cache &= (self.dependency)
+            .start_transaction(&transaction.snapshot, durable_txid.unwrap_or_default())
             && self.cache_emptied_at.elapsed() < MAX_PAGE_CACHE_AGE;
         if !self.keeps_page_cache {
             self.cache_emptied_at = Instant::now();

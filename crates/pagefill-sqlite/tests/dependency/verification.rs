@@ -68,6 +68,21 @@ impl Tenant {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn page_cache_outlasts_a_commit_that_is_durable_outside_the_bucket() {
+    run_on_tenant(|mut tenant| {
+        let (connection, read) = (&mut tenant.connect(), "SELECT * FROM b WHERE id = 1");
+        let write = "UPDATE a SET value = value + 1 WHERE id = 1";
+        tenant.expect(connection, write, ("OK", 1));
+        tenant.mark_durable();
+        // A request depends on every page in the cache that it inherits.
+        assert_eq!(tenant.execute(connection, read).dependency, 1);
+        tenant.expect(connection, write, ("OK", 2));
+        assert_eq!(tenant.execute(connection, read).dependency, 0);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn transaction_on_other_rows_depends_on_its_predecessor_only_at_its_end() {
     run_on_tenant(|mut tenant| {
         let predecessor = tenant.commit_predecessor(None);
