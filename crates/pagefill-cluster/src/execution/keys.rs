@@ -11,9 +11,9 @@ use pagefill_format::{
 };
 use pagefill_protocol::keys::{Decision, KeyTable, Submission};
 use pagefill_runtime::SingleFlight;
-use pagefill_storage::{StorageError, run_blocking};
+use pagefill_storage::{LogHead, StorageError, run_blocking};
 use pagefill_volume::Change;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until, timeout},
@@ -209,21 +209,27 @@ fn report_failure(kind: ErrorKind, message: impl ToString) -> GateError {
     GateError::Failed(kind.with_message(message))
 }
 
+impl Owner {
+    /// Returns the table without its expired entries. The caller has locked `head` first, so that the
+    /// writer, which needs the table for each commit, does not wait for that lock too.
+    fn lock_key_table(&self, head: &LogHead) -> MutexGuard<'_, KeyTable> {
+        let mut table = self.get_sessions().keys.table.lock();
+        table.remove_expired_entries(self.started_at.elapsed(), |name, txid| {
+            head.state.txid > txid || head.keys.has_key(name)
+        });
+        table
+    }
+}
+
 impl Replica {
     /// Frees the idempotency records and outcomes that no copy needs any more.
     pub fn remove_expired_requests(&self) {
         let now_ms = self.log.bucket.store.get_unix_time_ms();
-        (self.log.lock_head()).remove_expired_idempotency_records(now_ms);
+        let mut head = self.log.lock_head();
+        head.remove_expired_idempotency_records(now_ms);
         if let Some(owner) = self.get_owner() {
-            self.remove_expired_keys(&owner, &mut owner.get_sessions().keys.table.lock());
+            drop(owner.lock_key_table(&head));
         }
-    }
-
-    fn remove_expired_keys(&self, owner: &Owner, table: &mut KeyTable) {
-        let head = self.log.lock_head();
-        table.remove_expired_entries(owner.started_at.elapsed(), |name, txid| {
-            head.state.txid > txid || head.keys.has_key(name)
-        });
     }
 
     /// Returns whether a record of the key `name` is among the entries that a successor's seal will carry.
@@ -319,17 +325,15 @@ impl Executor {
             }
             let lock_released = keys.lock_released.notified();
             let (decision, stream_id) = {
-                let mut table = keys.table.lock();
-                replica.remove_expired_keys(owner, &mut table);
-                let decision = table.begin_copy(&key.copy, request_id, || {
-                    let head = replica.log.lock_head();
-                    match key.replayed_epoch {
+                let head = replica.log.lock_head();
+                let mut table = owner.lock_key_table(&head);
+                let decision =
+                    table.begin_copy(&key.copy, request_id, || match key.replayed_epoch {
                         Some(epoch) if head.state.has_discontinuity_after(epoch) => {
                             KeyLookup::Obsolete
                         }
                         _ => head.keys.look_up_key(&key.copy.key, &head.state),
-                    }
-                });
+                    });
                 (decision, table.get_request_id(name))
             };
             let outcome = match decision {
