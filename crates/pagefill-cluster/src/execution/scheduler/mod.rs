@@ -32,6 +32,10 @@ use crate::error::{ErrorKind, RequestError};
 /// The cost that one turn admits for each worker thread: of one tenant, and of all.
 const TENANT_TURN_US: u64 = 150;
 const SERVER_TURN_US: u64 = 2000;
+/// A turn admits its cost once more for each such delay of the runtime's tasks. Otherwise requests
+/// would get less of the CPU the more other work a pass has.
+const TURN_GROWTH_DELAY: Duration = Duration::from_millis(32);
+const UNITS_PER_CORE: u64 = 32;
 /// No request has arrived for this long, so the runtime has no backlog.
 const IDLE_GAP: Duration = Duration::from_micros(500);
 /// Once requests wait this long for a turn, however few they are, the server refuses new ones.
@@ -95,7 +99,10 @@ impl Resource {
         let (tenant, server) = match self {
             Self::Turn => (TENANT_TURN_US * core_count, SERVER_TURN_US * core_count),
             // One tenant can use every core, but a neighbour then shares one at once instead of waiting.
-            Self::Core => (core_count, core_count + core_count.div_ceil(8)),
+            Self::Core => (
+                UNITS_PER_CORE * core_count,
+                UNITS_PER_CORE * (core_count + core_count.div_ceil(8)),
+            ),
             Self::Request => (1024, 8192),
             Self::ColdRequest => (768, 6144),
             Self::Thread => (128, 768),
@@ -220,9 +227,26 @@ struct Lane {
     last_arrival: Instant,
     /// The longest wait that has ended since the last sample of the CPU pressure.
     longest_delay: Duration,
+    /// The wait of a ready task at that sample.
+    task_delay: Duration,
 }
 
 impl Lane {
+    /// Returns `demand` with the units that it takes. A granted core is idle until its holder's task
+    /// runs, so on a late runtime a short run takes only the part of it that it will use.
+    fn scale_demand(&self, resource: Resource, demand: Demand) -> Demand {
+        let (unit_count, period) = match resource {
+            Resource::Turn => (demand.unit_count, TURN_GROWTH_DELAY),
+            Resource::Core => (UNITS_PER_CORE * demand.unit_count, demand.cost),
+            _ => return demand,
+        };
+        let divisor = 1 + self.task_delay.as_micros() / period.as_micros().max(1);
+        Demand {
+            unit_count: unit_count.div_ceil(divisor as u64),
+            ..demand
+        }
+    }
+
     fn release_all_units(&mut self) {
         (self.generation, self.old_unit_count) = (self.generation + 1, 0);
         self.queue.release_all_units();
@@ -280,6 +304,7 @@ impl Scheduler {
                 old_unit_count: 0,
                 last_arrival: Instant::now(),
                 longest_delay: Duration::ZERO,
+                task_delay: Duration::ZERO,
             }
         };
         Arc::new(Self {
@@ -330,6 +355,7 @@ impl Scheduler {
         demand: Demand,
     ) -> Result<Permit, LimitScope> {
         let lane = &mut self.lanes.lock()[resource as usize];
+        let demand = lane.scale_demand(resource, demand);
         lane.queue.try_acquire(demand.tenant, demand.unit_count)?;
         Ok(self.create_permit(lane, resource, demand))
     }
@@ -357,6 +383,7 @@ impl Scheduler {
         let queued_at = Instant::now();
         let receiver = {
             let lane = &mut self.lanes.lock()[resource as usize];
+            let demand = lane.scale_demand(resource, demand);
             let gap = queued_at - std::mem::replace(&mut lane.last_arrival, queued_at);
             if resource == Resource::Turn && gap >= PRESSURE_SAMPLE_PERIOD {
                 self.idle_period_ended.notify_one();
@@ -469,8 +496,11 @@ impl Scheduler {
             pressure.record_delay(due_at.elapsed());
             let (queue_delay, last_arrival) = {
                 let mut lanes = self.lanes.lock();
-                let [turn_delay, core_delay] = [Resource::Turn, Resource::Core]
-                    .map(|resource| std::mem::take(&mut lanes[resource as usize].longest_delay));
+                let [turn_delay, core_delay] = [Resource::Turn, Resource::Core].map(|resource| {
+                    let lane = &mut lanes[resource as usize];
+                    lane.task_delay = pressure.get_delay();
+                    std::mem::take(&mut lane.longest_delay)
+                });
                 let last_arrival = lanes[Resource::Turn as usize].last_arrival;
                 (turn_delay.max(core_delay), last_arrival)
             };
@@ -560,6 +590,35 @@ mod tests {
         tokio::select! {
             () = scheduler.run_pressure_sampling(&pressure) => unreachable!(),
             () = check_pressure => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_runtime_grants_more_turns_and_more_cores_for_short_runs() {
+        for (resource, cost_us, expected_counts) in [
+            (Resource::Turn, 100, [20, 40]),
+            (Resource::Core, 1000, [2, 64]),
+            (Resource::Core, 50_000, [2, 2]),
+        ] {
+            let counts = [0, 40].map(|delay_ms| {
+                let scheduler = Scheduler::new(1, 1);
+                scheduler.lanes.lock()[resource as usize].task_delay =
+                    Duration::from_millis(delay_ms);
+                let acquire = |tenant| {
+                    let unit_count = if resource == Resource::Turn {
+                        cost_us
+                    } else {
+                        1
+                    };
+                    let demand = Demand {
+                        unit_count,
+                        ..create_demand(tenant, cost_us)
+                    };
+                    scheduler.try_acquire(resource, demand).ok()
+                };
+                Vec::from_iter((0..).map_while(acquire)).len()
+            });
+            assert_eq!(counts, expected_counts, "{resource:?}, {cost_us} µs");
         }
     }
 
