@@ -426,7 +426,13 @@ impl<'a> Delivery<'a> {
         );
         let delay = match remedy {
             Remedy::Wait(delay) => {
-                let delay = delay
+                // Each refusal costs an overloaded server a part of what the request would.
+                let factor = if is_in_doubt {
+                    1
+                } else {
+                    1 << (self.remedy_count - 1).min(4)
+                };
+                let delay = (delay.saturating_mul(factor))
                     .min(self.router.config.timeout)
                     .mul_f64(1.0 + fastrand::f64() / 2.0);
                 let is_due = Instant::now() + delay < self.deadline
