@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::placement::domains::{
-    GroupSpread, SharedDomain, count_zones, find_shared_domain, parse_location,
+    GroupSpread, SharedDomain, count_zones, find_shared_domain, is_same_rack, parse_location,
 };
 
 /// How many members are compared for a standby, and how many hold each tenant's route.
@@ -104,9 +104,23 @@ fn compute_rank(member: &NodeIdentity, tenant: &TenantName) -> u64 {
 /// server has about 60 to 110 partners in a fleet of any size, and a change of membership leaves
 /// the other servers' partners as they are, unless the fleet's size crosses a power of two.
 pub fn are_partners(left: &NodeIdentity, right: &NodeIdentity, member_count: usize) -> bool {
+    have_common_cell(compute_cells(left), compute_cells(right), member_count)
+}
+
+fn compute_cells(member: &NodeIdentity) -> u128 {
+    xxh3_128(member.id.as_bytes())
+}
+
+fn have_common_cell(left: u128, right: u128, member_count: usize) -> bool {
     let cell_bit_count = (member_count / MIN_CELL_SIZE).max(1).ilog2().min(16);
-    let difference = xxh3_128(left.id.as_bytes()) ^ xxh3_128(right.id.as_bytes());
-    (0..8).any(|division| (difference >> (16 * division)).trailing_zeros() >= cell_bit_count)
+    (0..8).any(|division| ((left ^ right) >> (16 * division)).trailing_zeros() >= cell_bit_count)
+}
+
+/// Like `compute_rank`, but `member` comes first with a probability that is inverse to `divisor`.
+fn compute_weighted_rank(member: &NodeIdentity, tenant: &TenantName, divisor: usize) -> u64 {
+    let fraction = compute_rank(member, tenant) as f64 / u64::MAX as f64;
+    // The bits of a positive number have its order.
+    (-(-fraction).ln_1p() * divisor as f64).to_bits()
 }
 
 /// A member, and what its last ping showed.
@@ -182,6 +196,16 @@ pub fn choose_group(
         }
     }
     let is_zone_lost = |zone: &str| partner_zones.contains(zone) && !live_zones.contains(zone);
+    // A standby with many partners in the owner's rack takes less from each, or it would inherit the most.
+    let rack_members = candidates
+        .iter()
+        .filter(|candidate| is_same_rack(candidate.identity, owner));
+    let rack_cells = Vec::from_iter(rack_members.map(|member| compute_cells(member.identity)));
+    let count_rack_partners = |member: &NodeIdentity| {
+        let cells = compute_cells(member);
+        let is_partner = |other: &&u128| have_common_cell(cells, **other, candidates.len());
+        rack_cells.iter().filter(is_partner).count().max(1)
+    };
     let list_best = |other: Option<&NodeIdentity>, is_standby: bool| {
         let grade_candidate = |candidate: &Candidate| {
             let identity = candidate.identity;
@@ -204,7 +228,14 @@ pub fn choose_group(
             .collect();
         let best_grade = graded.iter().map(|(grade, _)| *grade).min();
         graded.retain(|(grade, _)| Some(*grade) == best_grade);
-        graded.sort_by_cached_key(|(_, candidate)| compute_rank(candidate.identity, tenant));
+        graded.sort_by_cached_key(|(_, candidate)| {
+            let divisor = if is_standby {
+                count_rack_partners(candidate.identity)
+            } else {
+                1
+            };
+            compute_weighted_rank(candidate.identity, tenant, divisor)
+        });
         graded.into_iter().map(|(_, candidate)| candidate)
     };
     let kept_witness = keep(&kept.witness).filter(|_| kept.witness != kept.standby);

@@ -54,6 +54,12 @@ fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
             .iter()
             .all(|share| share.tenant_count <= 15 && share.byte_count < 50_000_000_000)
     );
+    let counts = inheritances.iter().map(|share| share.tenant_count as f64);
+    let mean = counts.clone().sum::<f64>() / inheritances.len() as f64;
+    let variance =
+        counts.map(|count| (count - mean).powi(2)).sum::<f64>() / inheritances.len() as f64;
+    // Independent choices among all survivors would make them equal.
+    assert!(variance < 1.35 * mean, "variance {variance}, mean {mean}");
 
     fleet.restore_servers();
     let Rebalancing {
