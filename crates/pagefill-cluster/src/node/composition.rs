@@ -167,7 +167,12 @@ impl Node {
         );
         process.spawn(self.successor_requests.clone().run_witness_watch());
         process.spawn(self.lease_renewal.clone().run_bucket_lease());
-        process.spawn(self.lease_renewal.clone().run_majority_lease());
+        {
+            // On saturated workers it would lapse, and each read of a degraded group would need the store.
+            let runtime = self.peers.transport.get_control_runtime();
+            let _context = runtime.enter();
+            process.spawn(self.lease_renewal.clone().run_majority_lease());
+        }
         process.spawn(self.store_access.clone().detect_store_loss());
         process.spawn(self.handovers.clone().watch_owners());
         process.spawn(self.idle_closure.clone().run_closures());

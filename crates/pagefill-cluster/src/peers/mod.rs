@@ -39,7 +39,7 @@ use crate::{
 pub(crate) struct Peers {
     process: Arc<Process>,
     dispatcher: Weak<dyn Dispatcher>,
-    transport: Arc<dyn Transport>,
+    pub transport: Arc<dyn Transport>,
     pub registry: Arc<Registry>,
     pub leases: Arc<LeaseTable>,
     detection: Mutex<Detection>,
