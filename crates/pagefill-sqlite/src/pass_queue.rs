@@ -44,15 +44,25 @@ struct State {
 #[derive(Clone, Debug)]
 pub(crate) struct PassQueue(Arc<Mutex<State>>);
 
+/// Holds its queue and the time of its grant.
 #[derive(Debug)]
-struct Permit(Option<PassQueue>);
+struct Permit(Option<(PassQueue, Instant)>);
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let Some(queue) = self.0.take() else { return };
+        let Some((queue, granted_at)) = self.0.take() else {
+            return;
+        };
+        // On a late runtime a permit mostly waits for its holder's task. One pass still starts
+        // for each `PERMIT_DURATION`, those beyond the first without a permit.
+        let mut due_count = granted_at.elapsed().div_duration_f64(PERMIT_DURATION) as u32;
         let mut state = queue.0.lock();
         while let Some((_, waiter)) = state.waiters.pop_first() {
-            match waiter.send(Self(Some(queue.clone()))) {
+            if due_count > 1 {
+                due_count -= u32::from(waiter.send(Self(None)).is_ok());
+                continue;
+            }
+            match waiter.send(Self(Some((queue.clone(), Instant::now())))) {
                 Ok(()) => return,
                 Err(mut permit) => permit.0 = None,
             }
@@ -75,7 +85,7 @@ impl PassQueue {
             let mut state = self.0.lock();
             if state.free_count > 0 {
                 state.free_count -= 1;
-                return Permit(Some(self.clone()));
+                return Permit(Some((self.clone(), Instant::now())));
             }
             let (sender, receiver) = oneshot::channel();
             state.arrival_count += 1;
@@ -127,6 +137,18 @@ mod tests {
             run_passes(&PassQueue::new(1), &passes).await,
             [0, 16, 6, 2, 4]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_holder_lets_one_pass_start_for_each_permit_duration() {
+        let queue = PassQueue::new(1);
+        let permit = queue.acquire_permit(0).await;
+        let release_late = async {
+            sleep(3 * PERMIT_DURATION).await;
+            drop(permit);
+        };
+        let (times, ()) = tokio::join!(run_passes(&queue, &[(0, 2); 5]), release_late);
+        assert_eq!(times, [30, 30, 30, 32, 34]);
     }
 
     #[tokio::test(start_paused = true)]
