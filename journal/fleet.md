@@ -13,6 +13,7 @@ They do, at 23%. The large run then had 200 such hosts.
 [docs/fleet.md](../docs/fleet.md) has its figures. The three runs took 17, 22 and 279 core-hours.
 
 4. **Where does the time go at 600 servers?** The large run kept the samples of two clients and no server's timeline, so it could not divide a first answer into detection, CPU, the store and peers, nor say which machines were last. Loopback cannot either: its detection has no round trip, and its servers share their cores. The same layout runs on `a657a6ed`, with each machine's counters and every request's log line.
+5. **Do the changes that followed hold at that size?** They concern the store's shared link, slow machines and a zone's CPU, and were measured only in models and on one machine. The same command runs again. A smaller fleet would have neither the slow machines nor 600 peers for each server, and could not be compared.
 
 ## What did not scale in the benchmark
 | Problem | Change |
