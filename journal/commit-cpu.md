@@ -113,3 +113,74 @@ Requests wait about 40 ms for the writer, which is busy for under a third of the
 write lock between batches gave 4,554 and 4,338 against 4,452 and 4,080 on a busy machine, which is within the noise, and was dropped.
 The next suspect is `settle_writes`. Each request scans every registered write under the mutex that the writer takes twice for each
 commit. It was 7% of all servers' CPU, and half of their context switches outside the runtime.
+
+## Third round
+
+**Both throughput targets are still missed.** The host was shared with compilers, at a load of 60 to 200. So the two sides of a comparison
+ran at the same time on separate cores, and changed places in each run. Unless a figure says otherwise, servers' files were on tmpfs.
+
+| `cpu --duration 4s --postgres DIRECTORY`, release builds | `a657a6ed` | `f5ce78b6` | PostgreSQL, in the six runs |
+|---|---|---|---|
+| 200 tenants: commits for each second of CPU | 655; 732; 897 | 867; 1,188; 1,101 | 3,230 to 5,228 |
+
+`f5ce78b6` also has other work. The gain is probably that of `5a5454f4`, by which clients ping a busy server less: pings and the peer
+pings that they cause were 27% of the profile. Among clients that share their pings, the changes below gained nothing together.
+
+### Each change
+
+These are of one build without LTO, with a switch for each change but the last.
+
+| Change | Evidence before | Without; with |
+|---|---|---|
+| The write-ahead log reuses its buffer (`010b7735`) | Copies and page faults of a batch: 2.7% of the 200 tenants' CPU | Up to 0.7% afterwards |
+| The quota is read only when the database grows (`aa28bad1`) | 26% of the writer's context switches | Not timed by itself |
+| The log's head is locked before the key table (`27e19f2a`) | 17% of them | Not timed by itself |
+| SQLite's cache outlasts a `replicated` commit (`5a57da24`) | Six page reads for each commit | Not timed by itself |
+| A cache of freed blocks (`14121d17`) | The allocator: 10% | `read-cpu.md` |
+| Those five: one tenant on disk, 256 clients of the client core, a second | The writer took 273 µs for each commit, and 198 to 234 afterwards | 2,820 and 2,685; **3,227 and 3,208** |
+| The same over Hrana, through random servers | | 3,362 and 3,496; 3,384 and 3,643 |
+| Those five: 200 tenants, `--share-client`, for each core | | 710, 669 and 690; 668, 716 and 688 |
+| Routes share their group (`a758e434`) | 2.4% of a read | Not timed by itself |
+
+### Tried and dropped
+
+| Option | Outcome |
+|---|---|
+| mimalloc purges after 20 s, not 1 s | 27% fewer page faults and 565 against 586 commits for each core, for 15% more peak memory, in one run of 30 s. Most faults are growth |
+| Parallel compression from 256 pages, not 32 | One tenant: 3,294 and 3,065 against 3,227 and 3,208 |
+| Inline runs of 1 ms, not 300 µs | The main job's traffic used 36 and 39% of the cores, against 34 and 36% |
+| Compression threads at nice 5 | Neighbours' p99 beside 64 writers fell from 26 to 16 ms, and that of idle ones from 11 to 8. The writers lost 45% of their commits. One run each |
+
+### What stands in the way
+
+**200 tenants.** The target allows 455 µs on all three servers. This is a profile of 1,650 µs, from the 12th to the 22nd second of
+`cpu --share-client --skip-reads`. Compression and SQL alone take 290 µs of it, so only entries without whole pages could come near.
+
+| Cost | Share |
+|---|---|
+| The standby: records, hot pages, its working set and the profile | 18% |
+| HTTP, routing, keys and admission | 14% |
+| Peer connections and messages | 13% |
+| Compression | 9% |
+| SQL, and learning its statements | 8%, and 3% |
+| Merging, encoding and uploading records | 7% |
+| Checkpoints and the write-ahead log | 5% |
+| Page faults, which are part of the above. A record is copied seven times until the standby has it | 10% |
+
+**One tenant.** At 3,200 commits a second through the client core, a request spends these mean times on the owner:
+
+| Step | ms |
+|---|---|
+| A turn, before SQL and after the commit | 8 to 14 |
+| The writer, which is busy for two thirds of the time | 23 to 28 |
+| The three disks | 7 |
+| The bound of 4 MiB on what the bucket lacks, with PUTs of 74 to 81 ms | 25 |
+| `settle_writes` | 0.05; about 5 if it is forwarded without a key, as it then waits for its routers' pings |
+
+The writer allows 5,000 a second, and the bound 5,500 or fewer, so removing either one gains little. `settle_writes` was a wrong guess.
+
+**The main job's traffic** costs 2.8 ms a request at 500 a second over 100 tenants. In a profile of `a657a6ed` with 240 tenants on disk, SQL
+was 9%. Peer messages and the runtime's wakeups were 20%, learning statements 6%, syncs of volumes 5% and profiles 4%. An owner asks both
+peers for each read's vote, where one is enough. Asking the second only after a delay was not built, as it changes the group's rules.
+
+**Neighbours** beside 64 writers wait in the kernel's queue (`scheduler.md`). Both remedies that were tried slow the writers by a third or more.

@@ -71,6 +71,10 @@ at load 100, of a release build before and a development build after: Django 16 
 three or four round trips of 0.7 to 0.9 ms on these virtual machines. The server's log shows about 0.3 ms of each between arrival and
 response, with two thread switches. 1,500 a second needs 0.2 ms for each, which is less than an ORM itself takes.
 
+A later trace of 16 clients of the client core, on a busy host, gave 269 a second with `BEGIN` and 169 with `BEGIN IMMEDIATE`. The lock is
+then held for 3.7 or 5.9 ms, over three or five requests. SQL with its verification takes 0.24 to 0.4 ms of each request, and the rest is the
+round trip and its wakeups. So SQL alone exceeds the 0.67 ms that the target allows, unless transactions run without the lock.
+
 ## Checks
 
 The simulation ignored what a failed transaction had read, and now records it. With the comparison replaced by `true`:

@@ -60,7 +60,26 @@ The profile of a point read after `c03edcb`:
 - **A binary framing, and caches of classified SQL.** JSON decoding is 2.2%, encoding 0.8%, the lexer under 1% and both token checks 0.8%. None pays.
 - **A multiplexed framing** would share socket writes. A forwarded read shows the gain: its owner, whose peer connection is multiplexed, spends 10% on writes, and 32 µs in all against 42 for a local read. It helps only a client process with many concurrent requests to one server, and was not built.
 - **Fat LTO with one codegen unit** had given about 10%. A build with it, beside one without, had not ended after eight minutes on 32 idle cores. Releases use thin LTO, whose gain has not been measured.
-- **A cache of freed blocks before mimalloc** gained 5% for local and 6% for forwarded reads. mimalloc reuses a block only after the rest of its page, so 95% of `_mi_page_malloc_zero` is one cache miss. A last-in-first-out list for each size class and worker thread avoids that. It was not kept: it is 100 lines of unsafe code under every allocation.
+- **A cache of freed blocks before mimalloc** gained 5% for local and 6% for forwarded reads. mimalloc reuses a block only after the rest of its page, so 95% of `_mi_page_malloc_zero` is one cache miss. A last-in-first-out list for each size class and worker thread avoids that. It was not kept at first, as it is 100 lines of unsafe code under every allocation. See the last section.
 - **Clock reads** are 43 for a local read and 70 for a forwarded one, and 2.6% of the profile. No caller has more than 0.3%.
 - `codegen-units = 1` for single crates is untried.
 - The CPU of a failover read was not measured again.
+
+## The cache of freed blocks
+
+The allocator was 10% of the profile of commits and of the main job's traffic, so the cache was built again, for worker threads only
+(`14121d17`). Figures are µs of all servers from `cpu --share-client`, with both sides running at once on separate cores of a busy host.
+
+| Three pairs of runs, without LTO | mimalloc alone | With the cache |
+|---|---|---|
+| Client core, on the owner | 107; 80; 67 | 92; 66; 50 |
+| Hrana, on the owner | 86; 71; 52 | 68; 55; 56 |
+| Hrana, forwarded | 257; 145; 132 | 218; 118; 120 |
+
+The first pair had a prototype. jemalloc has such a cache itself, and gave 0.78 and 0.75 for Hrana on the owner, and 0.81 and 1.01 for the
+client core. It was not chosen, as the memory bounds were tuned and tested with mimalloc. The cache holds up to 2 MiB for each worker.
+
+Release builds of `a657a6ed` and `f5ce78b6`, which also has other work, took 49, 65 and 50 µs against **39, 42 and 46** through the client
+core, and 56 to 64 against 49 to 53 over Hrana. PostgreSQL took 23 to 43 in the same runs. **The target of 32 is missed.** Before the
+cache, the socket write was 20% of a read, HTTP and the runtime 15%, and the session with SQLite 26%, of which `sqlite3_step` was 7.
+No other part had over 3%.

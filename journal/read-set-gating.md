@@ -19,6 +19,8 @@ cache, and nothing tells us.
 | Empty SQLite's cache for every transaction | Not built. Exact, but an idle tenant would read and checksum every page of every query again |
 | **Empty it only if it holds a page that is not in the bucket** (`650a8f0`) | Chosen |
 
+Since `5a57da24` a page that is durable on a `replicated` group's disks counts like one in the bucket.
+
 SQLite already drops its whole cache when another connection has committed, by comparing 16 bytes of
 page 1 at the start of a transaction. The VFS answers that read with a value that no header has. So a
 cached page is either durable, or was read through the VFS by this request or its open transaction.
