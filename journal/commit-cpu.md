@@ -117,7 +117,8 @@ commit. It was 7% of all servers' CPU, and half of their context switches outsid
 ## Third round
 
 **Both throughput targets are still missed.** The host was shared with compilers, at a load of 60 to 200. So the two sides of a comparison
-ran at the same time on separate cores, and changed places in each run. Unless a figure says otherwise, servers' files were on tmpfs.
+of `cpu` or `rack-loss` ran at the same time on separate cores, which they exchanged after each run. Other runs alternated.
+Unless a figure says otherwise, servers' files were on tmpfs.
 
 | `cpu --duration 4s --postgres DIRECTORY`, release builds | `a657a6ed` | `f5ce78b6` | PostgreSQL, in the six runs |
 |---|---|---|---|
