@@ -19,6 +19,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// When the pressure ends, the waiters proceed this far apart, as all at once would restore it.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(1);
 
+const FAILOVER_BURST_DURATION: Duration = Duration::from_millis(300);
+
 /// A moving mean in microseconds. It has one writer.
 #[derive(Debug, Default)]
 struct MeanDelay(AtomicU64);
@@ -39,6 +41,7 @@ impl MeanDelay {
 pub struct CpuPressure {
     task_delay: MeanDelay,
     queue_delay: MeanDelay,
+    peer_failed_at: parking_lot::Mutex<Option<Instant>>,
     /// Its holder is the first waiter.
     queue: Mutex<()>,
 }
@@ -57,6 +60,15 @@ impl CpuPressure {
     /// Returns the recent wait of a ready task, which is part of every latency that this server measures.
     pub fn get_delay(&self) -> Duration {
         self.task_delay.get_mean()
+    }
+
+    pub fn record_peer_failure(&self) {
+        *self.peer_failed_at.lock() = Some(Instant::now());
+    }
+
+    /// Returns whether a peer has just failed, so that its tenants' first requests need the CPU.
+    pub fn is_failover_burst(&self) -> bool {
+        (self.peer_failed_at.lock()).is_some_and(|time| time.elapsed() < FAILOVER_BURST_DURATION)
     }
 
     pub fn is_high(&self) -> bool {

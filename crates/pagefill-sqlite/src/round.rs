@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::try_join_all;
 use pagefill_format::PageNumber;
-use pagefill_storage::run_blocking;
+use pagefill_storage::run_blocking_with_priority;
 use pagefill_volume::{FetchOptions, Volume};
 use tokio::runtime::Handle;
 
@@ -22,6 +22,8 @@ use crate::{
 const MAX_SEPARATE_FETCH_COUNT: usize = 12;
 /// The pass of a predicted statement waits as if its tenant had run this many more.
 const PREDICTION_RANK: u32 = 8;
+/// A first request seldom needs more passes.
+const MIN_LOW_PRIORITY_RANK: u32 = 3;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
 
@@ -126,7 +128,8 @@ impl RunAhead {
         let permit = self.pass_permits.clone().acquire_owned().await;
         let rank =
             self.pass_usage.count_pass() + PREDICTION_RANK * u32::from(workload.is_predicted);
-        let pass = run_blocking(move || {
+        let is_low_priority = rank >= MIN_LOW_PRIORITY_RANK && self.volume.is_failover_burst();
+        let pass = run_blocking_with_priority(is_low_priority, move || {
             let misses = run_ahead.speculate(&workload, Budget::INITIAL);
             drop(permit);
             wrap_misses(misses)

@@ -78,6 +78,7 @@ pub use size::TenantSize;
 pub use stack::LayerStack;
 pub use task::{
     BlockingExecutor, Progress, block_on, install_blocking_executor, join_task, run_blocking,
+    run_blocking_with_priority,
 };
 pub use tenant_registry::list_registered_tenants;
 pub use undeletion::undelete_tenant;

@@ -14,6 +14,13 @@ pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Send + Sync);
 pub trait BlockingExecutor: Sync {
     /// Starts `work`. The result waits for its end, and resumes its panic.
     fn spawn(&'static self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Like `spawn`, on a thread that gets little of a contended core.
+    fn spawn_with_low_priority(
+        &'static self,
+        work: Box<dyn FnOnce() + Send>,
+    ) -> BoxFuture<'static, ()> {
+        self.spawn(work)
+    }
     /// Suspends the calling work until `future` is ready.
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>);
 }
@@ -27,11 +34,23 @@ pub fn install_blocking_executor(executor: &'static dyn BlockingExecutor) {
 
 /// Runs CPU or disk work off the asynchronous worker threads.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    run_blocking_with_priority(false, work).await
+}
+
+/// Like `run_blocking`. If `is_low_priority`, all other threads of this process go first.
+pub async fn run_blocking_with_priority<T: Send + 'static>(
+    is_low_priority: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     let Some(executor) = EXECUTOR.get() else {
         return join_task(tokio::task::spawn_blocking(work)).await;
     };
     let (sender, receiver) = oneshot::channel();
-    (executor.spawn(Box::new(move || drop(sender.send(work()))))).await;
+    let work = Box::new(move || drop(sender.send(work())));
+    match is_low_priority {
+        true => executor.spawn_with_low_priority(work).await,
+        false => executor.spawn(work).await,
+    }
     receiver.await.expect("the executor finishes all work")
 }
 

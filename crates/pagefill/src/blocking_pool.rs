@@ -5,6 +5,7 @@
 //! some of Tokio's threads for as long as they have work, and returns the others.
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     pin::Pin,
@@ -24,6 +25,12 @@ use crate::allocator::collect_thread_heap;
 
 /// A thread collects its heap this often, and returns to Tokio after this long without a job.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+/// Such a thread gets a tenth of the CPU of another one. On Linux it applies to one thread.
+const LOW_PRIORITY_NICENESS: i32 = 10;
+
+thread_local! {
+    static HAS_LOW_PRIORITY: Cell<bool> = const { Cell::new(false) };
+}
 
 struct Job {
     work: Box<dyn FnOnce() + Send>,
@@ -44,17 +51,23 @@ struct State {
 pub struct BlockingPool {
     runtime: Handle,
     max_thread_count: usize,
+    /// `None` in that pool itself. A thread cannot raise its priority again, so its threads are not Tokio's.
+    low_priority_pool: Option<&'static Self>,
     state: Mutex<State>,
 }
 
 impl BlockingPool {
     /// `runtime` must allow more blocking threads than `max_thread_count`.
     pub fn create_static(runtime: Handle, max_thread_count: usize) -> &'static Self {
-        Box::leak(Box::new(Self {
-            runtime,
-            max_thread_count,
-            state: Mutex::default(),
-        }))
+        let create_pool = |low_priority_pool| {
+            &*Box::leak(Box::new(Self {
+                runtime: runtime.clone(),
+                max_thread_count,
+                low_priority_pool,
+                state: Mutex::default(),
+            }))
+        };
+        create_pool(Some(create_pool(None)))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -66,6 +79,7 @@ impl BlockingPool {
         let mut state = self.lock_state();
         state.is_closed = true;
         state.idle_threads.clear();
+        self.low_priority_pool.inspect(|pool| pool.close());
     }
 
     /// Returns `None` once this thread has left the pool.
@@ -90,6 +104,25 @@ impl BlockingPool {
         }
         state.thread_count -= 1;
         None
+    }
+
+    fn start_thread(&'static self) {
+        let builder = thread::Builder::new().stack_size(pagefill_sql::SQL_THREAD_STACK_BYTES);
+        let run_with_low_priority = || {
+            pagefill_runtime::request_default_slice();
+            _ = rustix::process::nice(LOW_PRIORITY_NICENESS);
+            HAS_LOW_PRIORITY.set(true);
+            self.run_thread()
+        };
+        if self.low_priority_pool.is_none() && builder.spawn(run_with_low_priority).is_ok() {
+            return;
+        }
+        let take_thread = || drop(self.runtime.spawn_blocking(|| self.run_thread()));
+        match HAS_LOW_PRIORITY.get() {
+            // A new thread would inherit it.
+            true => drop(self.runtime.spawn(async move { take_thread() })),
+            false => take_thread(),
+        }
     }
 
     fn run_thread(&self) {
@@ -123,13 +156,20 @@ impl BlockingExecutor for BlockingPool {
             if state.thread_count < self.max_thread_count {
                 state.thread_count += 1;
                 drop(state);
-                self.runtime.spawn_blocking(|| self.run_thread());
+                self.start_thread();
             }
         }
         Box::pin(async {
             let outcome = receiver.await.expect("the pool drops no job");
             outcome.unwrap_or_else(|panic| resume_unwind(panic))
         })
+    }
+
+    fn spawn_with_low_priority(
+        &'static self,
+        work: Box<dyn FnOnce() + Send>,
+    ) -> BoxFuture<'static, ()> {
+        self.low_priority_pool.unwrap_or(self).spawn(work)
     }
 
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>) {
@@ -191,6 +231,27 @@ mod tests {
         let ids = run_jobs(pool, 50, 2).await;
         assert_eq!(ids.len(), 50);
         assert_eq!(std::collections::HashSet::<_>::from_iter(ids).len(), 2);
+        pool.close();
+    }
+
+    #[tokio::test]
+    async fn low_priority_does_not_pass_to_the_work_that_a_job_starts() {
+        let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (pool, (sender, receiver)) = (
+            BlockingPool::create_static(Handle::current(), 4),
+            sync_channel(2),
+        );
+        let work = move || {
+            sender.send(get_niceness()).unwrap();
+            let inner_work = move || sender.send(get_niceness()).unwrap();
+            Handle::current().block_on(pool.spawn(Box::new(inner_work)));
+        };
+        pool.spawn_with_low_priority(Box::new(work)).await;
+        let expected = [
+            (get_niceness() + LOW_PRIORITY_NICENESS).min(19),
+            get_niceness(),
+        ];
+        assert_eq!(Vec::from_iter(receiver), expected);
         pool.close();
     }
 

@@ -13,7 +13,7 @@ use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Access, Intent, has_schema_change};
 use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
-use pagefill_storage::run_blocking;
+use pagefill_storage::{run_blocking, run_blocking_with_priority};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -376,7 +376,11 @@ impl Executor {
                     },
                     false => None,
                 };
-                run_blocking(move || (job.run_on_thread(&mut None), thread).0).await?
+                let is_low_priority = needs_permits
+                    && !job.is_urgent
+                    && self.process.store.get_cpu_pressure().is_failover_burst();
+                let run = move || (job.run_on_thread(&mut None), thread).0;
+                run_blocking_with_priority(is_low_priority, run).await?
             }
         };
         self.record_run(&replica, is_owner, &outcome);

@@ -185,6 +185,7 @@ impl Peers {
             return;
         }
         self.registry.store.yield_background();
+        self.registry.store.get_cpu_pressure().record_peer_failure();
         // If the whole rack or zone is down, a failover must not name its other servers for the new group.
         let members = self.registry.members.borrow().clone();
         let (zone, _) = parse_location(peer);
