@@ -82,7 +82,9 @@ struct Health {
     cluster_id: Option<u64>,
     failed_at: Option<Instant>,
     responded_at: Option<Instant>,
-    round_trip: Option<Duration>,
+    /// The estimate, which rises while the server is busy, and the time of its last sample.
+    round_trip: Option<(Duration, Instant)>,
+    shortest_round_trip: Option<Duration>,
     longest_ping: Option<(Duration, Instant)>,
     /// The delays of the last two answered pings, and when the later one ended.
     last_pings: Option<([Duration; 2], Instant)>,
@@ -105,7 +107,7 @@ impl Health {
     fn get_busy_delay(&self) -> Duration {
         let pings = (self.last_pings).filter(|(_, time)| time.elapsed() < BUSY_DELAY_VALIDITY);
         let delay = pings.map_or(Duration::ZERO, |([earlier, later], _)| earlier.min(later));
-        let usual_delay = MIN_PING_DELAY + self.round_trip.unwrap_or_default();
+        let usual_delay = MIN_PING_DELAY + self.get_round_trip().unwrap_or_default();
         delay.saturating_sub(usual_delay).min(MAX_BUSY_DELAY)
     }
 
@@ -126,8 +128,16 @@ impl Health {
     /// Follows the shortest samples, as one stall says nothing about the network.
     fn record_round_trip(&mut self, sample: Duration) {
         let limit =
-            (self.round_trip).map_or(MAX_JITTER, |last| last + last / 8 + MIN_PING_DELAY / 8);
-        self.round_trip = Some(sample.min(limit));
+            (self.get_round_trip()).map_or(MAX_JITTER, |last| last + last / 8 + MIN_PING_DELAY / 8);
+        let estimate = sample.min(limit);
+        self.round_trip = Some((estimate, Instant::now()));
+        self.shortest_round_trip = Some(estimate.min(self.shortest_round_trip.unwrap_or(estimate)));
+    }
+
+    /// Pings end with the load that delayed them, so no later sample would lower the estimate.
+    fn get_round_trip(&self) -> Option<Duration> {
+        let recent = (self.round_trip).filter(|(_, time)| time.elapsed() < BUSY_DELAY_VALIDITY);
+        (recent.map(|(estimate, _)| estimate)).or(self.shortest_round_trip)
     }
 }
 
@@ -212,7 +222,7 @@ impl Server {
 
     fn get_ping_delay(&self) -> Duration {
         let health = self.lock_health();
-        MIN_PING_DELAY + 2 * (health.round_trip.unwrap_or_default() + health.get_busy_delay())
+        MIN_PING_DELAY + 2 * (health.get_round_trip().unwrap_or_default() + health.get_busy_delay())
     }
 
     fn get_busy_interval(&self) -> Duration {
@@ -397,6 +407,16 @@ mod tests {
             }
             assert_eq!(question_count.get(), expected_count);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ping_delay_returns_to_the_network_round_trip_after_a_busy_period() {
+        let (server, millisecond) = (create_server(0), Duration::from_millis(1));
+        server.lock_health().record_round_trip(millisecond);
+        (0..30).for_each(|_| server.lock_health().record_ping(40 * millisecond, true));
+        assert_eq!(server.get_ping_delay(), MIN_PING_DELAY + 80 * millisecond);
+        sleep(BUSY_DELAY_VALIDITY).await;
+        assert_eq!(server.get_ping_delay(), MIN_PING_DELAY + 2 * millisecond);
     }
 
     #[tokio::test(start_paused = true)]
