@@ -18,6 +18,8 @@ const MAX_DESCENT_BYTES: u64 = 2 << 20;
 const MAX_SCARCE_DESCENT_BYTES: u32 = 38 << 10;
 /// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
 pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
+/// The same for tenants without a standby cache, all of which descend at once after a failure, before any queue shows.
+const MAX_UNCACHED_DESCENT_BYTES_IN_FLIGHT: usize = 512 << 10;
 const MAX_RECENT_PART_COUNT: usize = 256;
 
 /// A step of a search, from an interior page or its outline to a child that is not local.
@@ -83,7 +85,14 @@ impl Volume {
         }
         let budget = &self.limits.descent_bytes;
         let length = (range.end - range.start) as u32;
-        if length > MAX_SCARCE_DESCENT_BYTES && self.log.bucket.store.is_link_scarce() {
+        let bytes_in_flight = MAX_DESCENT_BYTES_IN_FLIGHT - budget.available_permits();
+        let is_over_uncached_limit = || {
+            bytes_in_flight + length as usize > MAX_UNCACHED_DESCENT_BYTES_IN_FLIGHT
+                && self.get_standby_budget() == 0
+        };
+        if length > MAX_SCARCE_DESCENT_BYTES
+            && (self.log.bucket.store.is_link_scarce() || is_over_uncached_limit())
+        {
             return None;
         }
         let permit = budget.clone().try_acquire_many_owned(length).ok()?;
