@@ -223,7 +223,7 @@ impl Volume {
 
     /// Copies every absent page, and returns once the file is complete. It may be dropped and called again.
     pub async fn fill(self: &Arc<Self>) -> Result<(), VolumeError> {
-        self.maintain_working_set().await?;
+        self.maintain_working_pages().await?;
         if self.needs_scrub.load(Relaxed) {
             self.scrub().await?;
         }

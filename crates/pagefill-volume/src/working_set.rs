@@ -109,8 +109,8 @@ impl Volume {
         self.copy_pages(&self.get_base_stack(), pages, None).await
     }
 
-    /// Copies what makes a miss one round trip, and then what makes misses rare.
-    async fn copy_working_set(
+    /// Copies the page indexes, interior pages and recent pages.
+    async fn copy_working_pages(
         self: &Arc<Self>,
         stack: &LayerStack,
         peer: Option<&dyn WorkingSetPeer>,
@@ -129,7 +129,16 @@ impl Volume {
         // Most hot pages come from the owner, in a batch or a commit, and may not be on the disk yet.
         let hot_pages = self.hot_set.lock().list_recent_pages();
         let hot_pages = self.iter_absent_pages(hot_pages).collect();
-        self.copy_pages(stack, hot_pages, peer).await?;
+        self.copy_pages(stack, hot_pages, peer).await
+    }
+
+    /// Copies what makes a miss one round trip, and then what makes misses rare.
+    async fn copy_working_set(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        peer: Option<&dyn WorkingSetPeer>,
+    ) -> Result<(), VolumeError> {
+        self.copy_working_pages(stack, peer).await?;
         self.copy_sketches(stack, self.plan_download(peer)).await?;
         self.resize_hot_set();
         Ok(())
@@ -145,12 +154,29 @@ impl Volume {
         self: &Arc<Self>,
         peer: Option<&dyn WorkingSetPeer>,
     ) -> Result<(), VolumeError> {
-        self.resize_hot_set();
         let stack = self.get_base_stack();
+        self.run_copy(&stack, self.copy_working_set(&stack, peer))
+            .await
+    }
+
+    /// Like `maintain_working_set`, without the sketches.
+    pub async fn maintain_working_pages(self: &Arc<Self>) -> Result<(), VolumeError> {
+        let stack = self.get_base_stack();
+        self.run_copy(&stack, self.copy_working_pages(&stack, None))
+            .await
+    }
+
+    /// Runs `copy`, which reads from `stack`, unless no page is missing.
+    async fn run_copy(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        copy: impl Future<Output = Result<(), VolumeError>>,
+    ) -> Result<(), VolumeError> {
+        self.resize_hot_set();
         match self.count_missing_pages() {
             0 => Ok(()),
-            _ => match self.copy_working_set(&stack, peer).await {
-                Err(error) => self.recover_from_collection(&stack, error).await,
+            _ => match copy.await {
+                Err(error) => self.recover_from_collection(stack, error).await,
                 Ok(()) => Ok(()),
             },
         }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use derive_new::new;
+use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -146,11 +147,24 @@ impl Fills {
 
     pub async fn run_fill(self: &Arc<Self>, owner: &Owner, replica: &Replica) {
         sleep(WORKING_SET_DELAY).await;
-        while let Err(error) = replica.volume.maintain_working_set().await {
+        let wait_after_error = async |error: VolumeError| {
             owner.get_fill().state.lock().error = Some(error.to_string());
             sleep(POLL_INTERVAL).await;
+        };
+        while let Err(error) = replica.volume.maintain_working_pages().await {
+            wait_after_error(error).await;
         }
-        owner.get_fill().has_working_set.send_replace(true);
+        let load_sketches = async {
+            while let Err(error) = replica.volume.maintain_working_set().await {
+                wait_after_error(error).await;
+            }
+            owner.get_fill().has_working_set.send_replace(true);
+        };
+        // The sketches have priority, but take too few bytes at once to use a fast link.
+        tokio::join!(biased; load_sketches, self.fill_file(owner, replica));
+    }
+
+    async fn fill_file(self: &Arc<Self>, owner: &Owner, replica: &Replica) {
         sleep_until(owner.started_at + FILL_DELAY).await;
         while !replica.volume.is_complete()
             && !self.plan_failback(owner, replica).await
