@@ -26,7 +26,11 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const MINIMUM_RECOVERY_PART_BYTES: f64 = 48e3;
 /// A background part is the geometric mean of this and the window. Small parts arrive more evenly
 /// and yield more latency samples; large ones cost fewer requests.
-const MINIMUM_PART_BYTES: f64 = 8e3;
+pub(crate) const MINIMUM_PART_BYTES: f64 = 8e3;
+/// A path that is slow at any load looks like a queue, and would stop all working sets. So
+/// `Maintenance` keeps this window, and each of its tenants one part, up to this multiple of the baseline.
+const MINIMUM_MAINTENANCE_BYTES: f64 = 128e3;
+const MAXIMUM_FLOOR_LATENCY_RATIO: u32 = 4;
 const PARTS_PER_TENANT_WINDOW: f64 = 2.5;
 /// Of an equal share. Another server with a higher baseline would otherwise take all of a slow path.
 const MINIMUM_TENANT_SHARE: f64 = 1.0 / 48.0;
@@ -302,6 +306,11 @@ impl CongestionControl {
             .set(self.get_prefetch_limit());
     }
 
+    /// Returns whether a background reply keeps its windows open, although it may be late.
+    pub fn has_maintenance_floor(&self, is_fill: bool, latency: Duration) -> bool {
+        !is_fill && latency < MAXIMUM_FLOOR_LATENCY_RATIO * self.get_baseline_latency()
+    }
+
     /// Returns the inflation for the tenant's window, unless the sample is not usable.
     pub fn record_background_reply(
         &mut self,
@@ -327,6 +336,9 @@ impl CongestionControl {
         };
         self.background
             .record_inflation(size, inflation - allowance, used_bytes);
+        if self.has_maintenance_floor(is_fill, latency) {
+            self.background.raise_to(MINIMUM_MAINTENANCE_BYTES);
+        }
         let bytes = self.background.get_bytes();
         gauge!("pagefill_store_window_bytes", "priority" => "fill").set(bytes);
         if self.background.is_saturated() {

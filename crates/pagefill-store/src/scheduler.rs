@@ -15,7 +15,7 @@ use tokio::{sync::Notify, time::Instant};
 use crate::{
     Priority, StoreClock, Tuning,
     baseline::Sampling,
-    congestion::CongestionControl,
+    congestion::{CongestionControl, MINIMUM_PART_BYTES},
     fair_queue::{FairQueue, Ticket},
     miss_control::MissControl,
     request::Operation,
@@ -685,15 +685,18 @@ impl Permit {
             let active_bytes = state.count_active_bytes(self.lane);
             (state.congestion).record_prefetch_reply(self.size, latency, active_bytes);
         } else if prefetch_bytes <= background_bytes {
+            let is_fill = self.lane == Lane::Fill;
+            let has_floor = state.congestion.has_maintenance_floor(is_fill, latency);
             let inflation = (state.congestion).record_background_reply(
                 self.size,
                 latency,
                 background_bytes,
-                self.lane == Lane::Fill,
+                is_fill,
             );
             state.queues[self.lane as usize].update_flow(self.flow_id, |flow| {
                 if let Some((window, inflation)) = flow.window.as_mut().zip(inflation) {
                     window.record_inflation(self.size, inflation, flow.bytes_in_flight);
+                    window.raise_to(MINIMUM_PART_BYTES * f64::from(has_floor));
                 }
             });
         }

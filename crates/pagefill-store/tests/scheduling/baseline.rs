@@ -75,3 +75,44 @@ async fn servers_that_take_turns_to_fill_do_not_learn_each_others_queue() {
         _ = join_all(stores.iter().map(fill_at_intervals)) => unreachable!("the fills never end"),
     };
 }
+
+/// The links are idle, and two of twelve paths are slow at any load.
+#[tokio::test(start_paused = true)]
+async fn working_sets_load_from_a_store_with_uneven_latency() {
+    let (network, stores) = create_servers(6, Tuning::default());
+    network.lock().links = Vec::from_iter((0..12).map(|_| Link::new(1e9)));
+    network.lock().path_latencies_ms = [vec![60..120; 2], vec![0..20; 10]].concat();
+    let loaded_bytes = AtomicU64::new(0);
+    let draw_key = || format!("{:x}/{}", fastrand::u8(..12), fastrand::u64(..));
+    let load_tenants = async |store: &Store| loop {
+        store.set_server_count(600);
+        let key = draw_key();
+        for _ in 0..8 {
+            let read = |_| store.get_range(&key, 0..256_000, Maintenance);
+            futures::future::try_join_all((0..2).map(read))
+                .await
+                .unwrap();
+            loaded_bytes.fetch_add(512_000, Relaxed);
+        }
+    };
+    let send_misses = async |store: &Store| loop {
+        let key = draw_key();
+        for _ in 0..10 {
+            join_all((0..4).map(|_| store.get_range(&key, 0..2400, Commit))).await;
+        }
+    };
+    let loads = join_all(stores.iter().cycle().take(6 * 30).map(load_tenants));
+    let misses = join_all(stores.iter().map(send_misses));
+    let measure = async {
+        sleep(Duration::from_secs(30)).await;
+        loaded_bytes.store(0, Relaxed);
+        sleep(Duration::from_secs(30)).await;
+        loaded_bytes.load(Relaxed) as f64 / 6.0 / 30e6
+    };
+    let rate = tokio::select! {
+        biased;
+        rate = measure => rate,
+        _ = futures::future::join(loads, misses) => unreachable!("the reads never end"),
+    };
+    assert!(rate > 1.5, "{rate:.1} MB/s for each server");
+}

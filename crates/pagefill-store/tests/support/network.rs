@@ -72,6 +72,8 @@ pub struct Network {
     pub is_down: bool,
     pub refuses_writes: bool,
     pub extra_latency: Duration,
+    /// By the index of its link, a range of further milliseconds for each read, whatever the load.
+    pub path_latencies_ms: Vec<std::ops::Range<u64>>,
     pub request_count: u64,
     pub throttled_count: u64,
     pub sent_bytes: u64,
@@ -89,6 +91,7 @@ impl Network {
             is_down: false,
             refuses_writes: false,
             extra_latency: Duration::ZERO,
+            path_latencies_ms: Vec::new(),
             request_count: 0,
             throttled_count: 0,
             sent_bytes: 0,
@@ -210,6 +213,10 @@ impl ObjectStore for SimulatedBackend {
         self.check_prefix(location).await?;
         let segment = location.as_ref().split('/').next().unwrap_or_default();
         let prefix = usize::from_str_radix(segment, 16).unwrap_or(0);
+        let path_latency_ms = self.network.lock().path_latencies_ms.get(prefix).cloned();
+        if let Some(range) = path_latency_ms {
+            sleep(Duration::from_millis(fastrand::u64(range))).await;
+        }
         let headers_delivery = self.transmit(prefix, 300);
         if is_throttled {
             _ = headers_delivery.await;
