@@ -14,12 +14,10 @@ use crate::{Volume, fetch::PendingRead};
 
 /// The largest read of a descent.
 const MAX_DESCENT_BYTES: u64 = 2 << 20;
-/// The same while the link is scarce. A lost tenant has about this much of it in a round trip.
+/// The same while the link is scarce, or without a standby cache. A lost tenant has about this much of it in a round trip.
 const MAX_SCARCE_DESCENT_BYTES: u32 = 38 << 10;
 /// A descent saves round trips with bytes. Past this much on a server the bytes cost more, and misses use the index.
 pub(crate) const MAX_DESCENT_BYTES_IN_FLIGHT: usize = 12 << 20;
-/// The same for tenants without a standby cache, all of which descend at once after a failure, before any queue shows.
-const MAX_UNCACHED_DESCENT_BYTES_IN_FLIGHT: usize = 512 << 10;
 const MAX_RECENT_PART_COUNT: usize = 256;
 
 /// A step of a search, from an interior page or its outline to a child that is not local.
@@ -85,13 +83,9 @@ impl Volume {
         }
         let budget = &self.limits.descent_bytes;
         let length = (range.end - range.start) as u32;
-        let bytes_in_flight = MAX_DESCENT_BYTES_IN_FLIGHT - budget.available_permits();
-        let is_over_uncached_limit = || {
-            bytes_in_flight + length as usize > MAX_UNCACHED_DESCENT_BYTES_IN_FLIGHT
-                && self.get_standby_budget() == 0
-        };
+        // After a failure, all tenants without a standby cache would descend before any queue shows.
         if length > MAX_SCARCE_DESCENT_BYTES
-            && (self.log.bucket.store.is_link_scarce() || is_over_uncached_limit())
+            && (self.log.bucket.store.is_link_scarce() || self.get_standby_budget() == 0)
         {
             return None;
         }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use object_store::{memory::InMemory, throttle::ThrottledStore};
-use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
+use pagefill_format::{PageNumber, PageSource, StandbyCachePercent, btree::BtreePage};
 use pagefill_store::{Priority, Store};
 use tokio::time::{sleep, timeout};
 
@@ -117,4 +117,20 @@ async fn queued_misses_without_a_waiter_are_cancelled_and_sent_ones_arrive() {
         .filter(|leaf| volume.read_page(**leaf).is_ok());
     assert_eq!(local_leaves.count(), 16 + 1);
     fetch_page(&leaves[30]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn miss_of_a_tenant_without_a_standby_cache_reads_no_subtree() {
+    let store = Store::from_object_store(Arc::new(InMemory::new()), Default::default());
+    let owner = import_table(&store).await;
+    let server = Server::start_follower(&owner, &Disk::new()).await;
+    let volume = &server.volume;
+    for (percent, parent) in [5, 0].into_iter().zip(list_children(&owner, ROOT)) {
+        Arc::make_mut(&mut server.log.lock_head().manifest).standby_cache_percent =
+            StandbyCachePercent::try_from(percent).ok();
+        (volume.fetch_pages(vec![parent], Default::default()).await).unwrap();
+        sleep(SECOND).await;
+        let last_leaf = *list_children(&owner, parent).last().unwrap();
+        assert_eq!(volume.read_page(last_leaf).is_ok(), percent > 0);
+    }
 }
