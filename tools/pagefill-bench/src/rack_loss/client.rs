@@ -179,7 +179,8 @@ impl LoadClient {
         Ok(())
     }
 
-    /// Waits until each of a sample of the servers lists every server as up.
+    /// Waits until each of a sample of the servers reaches every server. One that finds itself slow is
+    /// listed as draining.
     pub async fn wait_for_members(&self) -> Result<()> {
         let server_count = self.role.plans.len();
         let indexes =
@@ -189,14 +190,14 @@ impl LoadClient {
             let server = self.servers.filter_by_index(|other| other == index);
             wait_until("every server has joined", START_TIMEOUT, || async {
                 let nodes = server.select_admin().list_nodes().await?;
-                let up_count = nodes
+                let reachable_count = nodes
                     .as_array()
                     .into_iter()
                     .flatten()
-                    .filter(|node| node["state"] == "up")
+                    .filter(|node| node["state"] != "unreachable")
                     .count();
                 sleep(Duration::from_millis(200.max(3 * server_count as u64))).await;
-                Ok((up_count == server_count).then_some(()))
+                Ok((reachable_count == server_count).then_some(()))
             })
             .await
         });
