@@ -26,6 +26,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Misses under a saturated egress](misses-first.md)
 - [The store's bytes after a rack loss](egress-after-a-loss.md)
+- [Backlogs of misses beside an idle link](false-backlogs.md)
 - [The order of the fill](fill-order.md)
 - [Scheduling the fill against misses](fill-scheduler.md)
 - [Hedges, retries and yielding in a failover](hedged-requests.md)

@@ -17,6 +17,7 @@ Only `refused_client_requests_total` has a series for each tenant.
 | `refused_requests_total` | [Overload](../docs/operations.md#overload), by `scope` (`tenant` or `server`) and `limit`: `runtime`, `cores`, `cpu_quota`, `requests`, `cold_requests`, `store_bandwidth` or `owner_lookups` |
 | `missed_deadlines_total` | Requests that were dropped at their deadline, or after their client had left |
 | `page_wait_seconds`, `missed_pages_total` | Queries that wait for the store |
+| `cancelled_misses_total` | Queued page reads that no request waited for any more |
 | `prediction_read_bytes_total`, `prediction_used_bytes_total` | A large difference: [predicted](../docs/architecture.md#the-profile) statements are not sent |
 | `majority_lease_lapses_total` | A steady rate: the store takes over 200 ms, so reads after a server's loss wait for it |
 | `reads_without_lease_total` | A steady rate: peers are slow, so reads ask the bucket |

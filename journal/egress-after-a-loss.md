@@ -67,6 +67,17 @@ With `--standby-cache-percent 0` for all tenants, two losses a run. Behind a que
 
 **Requests still time out.** Each tenant's first subtrees are requested before any queue shows, and without an index each leaf costs several reads. The two changes were not measured apart. No request was refused at the default cache. The misses of an expired request are still read.
 
+### Without descents
+[Once CPU delay no longer looked like a queue](false-backlogs.md), the first subtrees were the remaining cause. One run each of two losses, with 100 tenants, 500 requests a second and about 44 first answers:
+
+| A miss reads a subtree | First answers: median / p90; failed | kB for each | Lost tenants' reads that failed: second 0; later |
+|---|---|---|---|
+| Until a queue shows | 1,437 / 4,065; 7% | 1,274 | 15%; 4% |
+| While the server has under 512 KiB of them in flight (`ce0f8544`) | 725 / 1,021; none | 382 | None |
+| **Only if it has under 38 KiB** (`16a380d8`) | 499 / 859; none | 239 | None |
+
+The last two rows apply to tenants without a cache at all times. Their cold opens therefore take more round trips too, which was not timed. Limits that began with a peer's failure did little: the first misses leave at 56 to 75 ms, before the server has declared one. Later reads still take 3.3 s at p99, as the index and the interior pages load at 0.7 MB/s.
+
 ## Handshakes
 
 With the long tail, first answers of `b1ac2c93` took 145 / 340 ms with handshakes of 20 ms and 146 / 340 without. That bounds the gain of more warm connections at the noise of one run, about 15 ms, so they were not built. The stand-in keeps idle connections, so a server had 32; on S3 it has 8. Opening one without a request would mean replacing the HTTP client of `object_store`, with its proxy and certificate settings.
@@ -83,3 +94,8 @@ With the long tail, first answers of `b1ac2c93` took 145 / 340 ms with handshake
 | The final sync | 0.5 s | 0.7 s |
 
 The disk can start only after the trees with random keys, so a restore's floor is about 1.7 s. Starting the fill beside the sketches should save 0.6 to 0.8 s.
+
+`d5aa086c` does that. Two alternating pairs of runs with two fills each, on a busy machine, took 4.1 to 4.5 s before and 3.4 to 4.4 s after; the medians are 4.2 and 3.8. A restore took 3.0 s there, and `dd` with direct I/O 0.93 s, so **the target is still missed.** What stands in the way, by the store's trace of a fill before the change:
+
+- The indexes and interior pages take 0.5 s, and the window's ramp from 2 to 60 MB another 0.5 to 0.8 s.
+- Once the window is open, replies still take 55 to 60 ms, but the fill asks for only 270 MB/s of stored bytes, a fifth of the link. So decoding and the scattered writes through the page cache limit it, at about 470 MB/s of file, which alone is twice `dd`. Only [large writes of whole regions](restore-speed.md#writeback-during-the-download) would avoid those.
