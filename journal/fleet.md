@@ -106,3 +106,10 @@ There are 50 clients, two on each of 25 machines, as this network delays first p
 | Fills to their end | Paused after 40 s |
 
 A campaign did not keep the time at which a request reached the standby, so a request that started again after a takeover seemed to have been detected late: 269 ms instead of 106. The routers' log lines now supply it.
+
+### The setup that never ended
+The run of `16a380d8` was given up after 118 core-hours, before any tenant was open. The clients waited for every server to be `up`, and 108 of 600 were `draining`, as they had found themselves slow. `c72684ef` lets the setup go on. My rehearsals on loopback had no stolen CPU time.
+
+These machines were noisier than the first run's: without any tenant, half lost 6% of their CPU to other machines, a quarter 15%, and a tenth 24%. So many of the declarations were right, but they did not last. Servers on 162 of the 200 machines made 4,066 of them in three minutes. One server switched its state every 3 or 4 s, at 29 to 53% of stolen time. From reading the code, each check asks 12 newly drawn peers whether they are much faster, and one draw of slow peers ends the shedding.
+
+An empty machine sent 4,300 TCP segments a second, against 10,000 before [the keepalive change](routing.md#keepalive-probes).
