@@ -2,7 +2,6 @@
 //! does not sustain itself. Tenants with a waiting client go first. See `journal/repair-budget.md`.
 //!
 //! Work starts at once while a permit is free, and otherwise at a rate that falls when timers are late.
-//! Work that no client waits for also yields to requests that wait for the CPU.
 //! Invariant: timers alone admit the head of the queue, so no work depends on the end of other work.
 
 use std::{
@@ -16,10 +15,8 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use pagefill_format::TenantName;
-use pagefill_runtime::CpuPressure;
 use parking_lot::Mutex;
 use tokio::{
-    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, timeout},
 };
@@ -31,12 +28,6 @@ const PERMIT_COUNT: usize = 48;
 /// Work that no client waits for may have this many of those permits.
 const BACKGROUND_PERMIT_COUNT: usize = 16;
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(4);
-/// A background job takes about 10 ms of CPU time. While requests wait for the CPU, one starts in this
-/// interval for each worker thread.
-const BUSY_INTERVAL: Duration = Duration::from_millis(500);
-/// For `RECOVERY_PERIOD` afterwards one starts in this, as a job's cost shows only after its round trips.
-const RECOVERY_INTERVAL: Duration = Duration::from_millis(50);
-const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
 const OPEN_QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
 /// A timer that is later than this indicates a lack of CPU.
@@ -55,16 +46,13 @@ pub(crate) struct RepairBudget {
     sampler: Arc<tokio::sync::Mutex<()>>,
     background_permits: Arc<Semaphore>,
     /// Only its holder queues for `sampler`, so a client's open waits behind one background job at most.
-    /// Holds the last time at which a job met CPU pressure.
-    background_queue: tokio::sync::Mutex<Option<Instant>>,
-    pressure: Arc<CpuPressure>,
+    background_queue: tokio::sync::Mutex<()>,
     admissions: Mutex<HashMap<TenantName, Weak<OpenAdmission>>>,
 }
 
-impl RepairBudget {
-    pub fn new(pressure: Arc<CpuPressure>) -> Self {
+impl Default for RepairBudget {
+    fn default() -> Self {
         Self {
-            pressure,
             permits: Semaphore::new(PERMIT_COUNT).into(),
             sampler: Default::default(),
             background_permits: Semaphore::new(BACKGROUND_PERMIT_COUNT).into(),
@@ -91,16 +79,7 @@ impl RepairBudget {
     /// Waits until work that no client waits for may start.
     pub async fn admit_background_work(&self) -> BackgroundPermit {
         let queued_at = Instant::now();
-        let mut busy_at = self.background_queue.lock().await;
-        let worker_count = Handle::current().metrics().num_workers() as u32;
-        let due_at = Instant::now() + BUSY_INTERVAL / worker_count;
-        if busy_at.is_some_and(|time| time.elapsed() < RECOVERY_PERIOD) {
-            sleep(RECOVERY_INTERVAL / worker_count).await;
-        }
-        while self.pressure.is_high() && Instant::now() < due_at {
-            *busy_at = Some(Instant::now());
-            sleep(RECOVERY_INTERVAL / worker_count).await;
-        }
+        let _queue = self.background_queue.lock().await;
         let acquire_permits = async {
             let background_permit = self.background_permits.clone().acquire_owned().await.ok()?;
             Some([
@@ -181,7 +160,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn tenant_keeps_its_queue_position_after_its_first_lookup_times_out() {
-        let budget = RepairBudget::new(Arc::default());
+        let budget = RepairBudget::default();
         let _sampler = budget.sampler.lock().await;
         budget.permits.forget_permits(PERMIT_COUNT);
         let request_admission = async |tenant: &str, delay_seconds| {
@@ -208,31 +187,8 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn background_work_starts_slowly_while_requests_wait_for_the_cpu() {
-        let (budget, started_at) = (RepairBudget::new(Arc::default()), Instant::now());
-        budget
-            .pressure
-            .record_queue_delay(Duration::from_millis(20));
-        let run_job = async |_| {
-            budget.admit_background_work().await;
-            started_at.elapsed().as_millis()
-        };
-        let open_tenant = async {
-            budget
-                .admit_open(&"app".parse().unwrap(), || false)
-                .await
-                .unwrap();
-            assert_eq!(started_at.elapsed(), Duration::ZERO);
-            sleep(Duration::from_millis(1020)).await;
-            budget.pressure.record_queue_delay(Duration::ZERO);
-        };
-        let (times, ()) = tokio::join!(join_all((0..4).map(run_job)), open_tenant);
-        assert_eq!(times, [500, 1000, 1050, 1100]);
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn clients_pass_a_backlog_of_background_work_that_never_ends() {
-        let (budget, started_at) = (RepairBudget::new(Arc::default()), Instant::now());
+        let (budget, started_at) = (RepairBudget::default(), Instant::now());
         let run_job = async |_| (budget.admit_background_work().await, started_at.elapsed());
         let open_tenant = async |index| {
             sleep(Duration::from_millis(100)).await;

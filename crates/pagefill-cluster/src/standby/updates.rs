@@ -43,8 +43,8 @@ struct StandbyLink {
 }
 
 impl StandbyLink {
-    /// Returns whether a batch of hot pages may be sent now. Otherwise it queues for spare CPU.
-    fn try_admit_batch(&mut self, replica: &Replica) -> bool {
+    /// Returns whether the standby's load may take a step now. Otherwise it queues for spare CPU.
+    fn try_admit_load(&mut self, replica: &Replica) -> bool {
         let pressure = replica.log.bucket.store.get_cpu_pressure();
         let is_admitted = match &self.cpu_wait {
             Some(task) => task.is_finished(),
@@ -82,7 +82,7 @@ impl Owner {
         if !replica.volume.has_unreported_hot_pages() {
             return (None, true);
         }
-        if !link.try_admit_batch(replica) {
+        if !link.try_admit_load(replica) {
             return (None, false);
         }
         let volume = replica.volume.clone();
@@ -123,7 +123,12 @@ impl StandbyUpdates {
             replica.log.lock_head().manifest.revision,
         );
         let is_answering = self.peers.get_unresponsive_duration(&standby).is_zero();
-        if Instant::now() < link.load_due_at && is_answering && planned_move.is_none() {
+        // The first update makes the standby open the tenant.
+        if is_answering
+            && planned_move.is_none()
+            && (Instant::now() < link.load_due_at
+                || link.last_update.is_none() && !link.try_admit_load(replica))
+        {
             return;
         }
         // The unstored entries of a replicated epoch share a record.
