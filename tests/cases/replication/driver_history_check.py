@@ -54,7 +54,7 @@ RECOVERY_TIMEOUT_SECONDS = 60
 EXPECTED_ERRORS = (
     "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "STREAM_EXPIRED", "TRANSACTION_", "SQLITE_BUSY",
     "SQLITE_IOERR", "SQLITE_FULL", "SQLITE_ABORT", "TRANSPORT", "HRANA_", "SERVER_ERROR", "CONNECTION",
-)  # fmt: skip
+) + ("KEYS_UNAVAILABLE",) * OPTIONS.upgrade  # fmt: skip
 STORE_FAULTS = [
     {"kind": "stall", "method": "PUT"}, {"kind": "down"}, {"kind": "lose_reply", "probability": 0.4},
     {"kind": "apply_late", "delay_ms": 2500, "probability": 0.4}, {"kind": "slow", "delay_ms": 700},
@@ -171,11 +171,22 @@ class Run:
             )
         self.max_recovery_seconds = max(self.max_recovery_seconds, time.monotonic() - start)
 
+    def check_file_names(self, server: Server) -> None:
+        """After a crash, a file that does not have the name of an incomplete one must be a valid database."""
+        tenant_directory = server.data_directory / "tenants"
+        self.counts["incomplete files after a kill"] += len(list(tenant_directory.glob("*/pages.incomplete")))
+        for path in tenant_directory.glob("*/database.sqlite"):
+            self.counts["complete files after a kill"] += 1
+            with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as database:
+                if (rows := database.execute("PRAGMA quick_check(3)").fetchall()) != [("ok",)]:
+                    self.violations.append(f"{path} has {rows}")
+
     def kill_servers(self, servers: list[Server], wipes_disks: bool = False) -> None:
         for server in servers:
             server.process.kill()
         for server in servers:
             server.process.wait()
+            self.check_file_names(server)
             if wipes_disks:
                 shutil.rmtree(server.data_directory)
 
