@@ -54,7 +54,9 @@ RECOVERY_TIMEOUT_SECONDS = 60
 EXPECTED_ERRORS = (
     "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "STREAM_EXPIRED", "TRANSACTION_", "SQLITE_BUSY",
     "SQLITE_IOERR", "SQLITE_FULL", "SQLITE_ABORT", "TRANSPORT", "HRANA_", "SERVER_ERROR", "CONNECTION",
-) + ("KEYS_UNAVAILABLE",) * OPTIONS.upgrade  # fmt: skip
+)  # fmt: skip
+# The documented errors of a stalled disk and of a cluster with servers of the previous release.
+EXPECTED_MESSAGES = ["has waited for a stalled file"] + ["KEYS_UNAVAILABLE", "changes() has no value"] * OPTIONS.upgrade
 STORE_FAULTS = [
     {"kind": "stall", "method": "PUT"}, {"kind": "down"}, {"kind": "lose_reply", "probability": 0.4},
     {"kind": "apply_late", "delay_ms": 2500, "probability": 0.4}, {"kind": "slow", "delay_ms": 700},
@@ -363,6 +365,7 @@ class Run:
         ):
             violations.append("the copy differs from the replay")
         errors = [entry for entry in operations if entry.error and not entry.error.startswith(EXPECTED_ERRORS)]
+        errors = [entry for entry in errors if not any(text in entry.message for text in EXPECTED_MESSAGES)]
         violations += [f"unexpected error: {entry}" for entry in errors[:3]]
         if OPTIONS.check_mutations and not violations and tenant == "small-bucket":
             for name, history in list_mutations(operations, order).items():
