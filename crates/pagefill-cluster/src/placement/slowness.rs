@@ -9,13 +9,6 @@ use serde::{Deserialize, Serialize};
 const SLOW_SAMPLE_COUNT: usize = 6;
 /// It has recovered once this many have followed the last such run.
 const RECOVERY_SAMPLE_COUNT: usize = 120;
-/// A server that stalls often is slow too: its stalls total `MAX_STALL_TOTAL` within this many samples.
-const STALL_SAMPLE_COUNT: usize = 40;
-const MAX_STALL_TOTAL: Duration = Duration::from_millis(600);
-/// A sample counts for at most this, so that it takes at least `SLOW_SAMPLE_COUNT` stalls.
-const MAX_STALL_DURATION: Duration = Duration::from_millis(100);
-/// Most virtual machines stall at times, so a healthy server's total is only this many times lower.
-const STALL_MARGIN: u32 = 3;
 const MAX_WAKEUP_DELAY: Duration = Duration::from_millis(25);
 const MAX_READ_DURATION: Duration = Duration::from_millis(100);
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(200);
@@ -29,14 +22,10 @@ const MAX_HEALTHY_CPU_SHARE: f32 = 0.8;
 /// The delays of a healthy server are at least this many times below the limits.
 const HEALTHY_MARGIN: u32 = 5;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SpeedSample {
     /// How late a sleeping thread woke up.
     pub wakeup_delay: Duration,
-    /// The sum of the delays of all its wakeups since the previous sample.
-    pub stall_duration: Duration,
-    /// The fraction of the machine's CPU time that a hypervisor withheld.
-    pub stolen_share: f32,
     /// Of one block of the data directory's disk.
     pub read_duration: Duration,
     /// Of the last write and sync of one block there.
@@ -53,8 +42,6 @@ pub enum Slowness {
     CpuOrReads,
     /// Syncs vary far more than reads, so other servers' count only for this.
     Writes,
-    /// Short stalls that recur, as when a hypervisor withholds the CPU. Holds their total.
-    Stalls(Duration),
 }
 
 impl SpeedSample {
@@ -68,23 +55,6 @@ impl SpeedSample {
 
     fn has_fast_write(&self) -> bool {
         self.write_duration * HEALTHY_MARGIN < MAX_WRITE_DURATION
-    }
-
-    fn get_stall_duration(&self) -> Duration {
-        (self.stall_duration.min(MAX_STALL_DURATION)).max(self.get_stolen_duration())
-    }
-
-    /// Stolen time delays a sleeping thread little, so it counts by itself: from 15% it reaches `MAX_STALL_TOTAL`.
-    fn get_stolen_duration(&self) -> Duration {
-        MAX_STALL_DURATION.mul_f32(self.stolen_share)
-    }
-
-    /// Like `get_stall_duration`, unless the process may have caused the stall.
-    fn get_external_stall_duration(&self) -> Duration {
-        match self.cpu_share < MAX_STARVED_CPU_SHARE {
-            true => self.get_stall_duration(),
-            false => self.get_stolen_duration(),
-        }
     }
 
     fn lacks_cpu(&self) -> bool {
@@ -127,27 +97,11 @@ impl SpeedHistory {
         2 * self.count_recent_samples(SpeedSample::lacks_cpu) > SLOW_SAMPLE_COUNT
     }
 
-    /// Returns the total of `get_duration` over `STALL_SAMPLE_COUNT` samples, after the newest `skipped_count`.
-    fn sum_stalls(
-        &self,
-        skipped_count: usize,
-        get_duration: fn(&SpeedSample) -> Duration,
-    ) -> Duration {
-        let samples = self.0.iter().skip(skipped_count).take(STALL_SAMPLE_COUNT);
-        samples.map(get_duration).sum()
-    }
-
     /// Returns whether the server could serve a slow server's tenants much better.
     pub fn is_healthy(&self, slowness: Slowness) -> bool {
         let is_usual = |test| 2 * self.count_recent_samples(test) > SLOW_SAMPLE_COUNT;
         is_usual(SpeedSample::is_healthy)
-            && match slowness {
-                Slowness::CpuOrReads => true,
-                Slowness::Writes => is_usual(SpeedSample::has_fast_write),
-                Slowness::Stalls(total) => {
-                    self.sum_stalls(0, SpeedSample::get_stall_duration) * STALL_MARGIN < total
-                }
-            }
+            && (slowness != Slowness::Writes || is_usual(SpeedSample::has_fast_write))
     }
 
     /// A server that `was_slow` stays so for long, so that its tenants do not move back and forth.
@@ -169,15 +123,8 @@ impl SpeedHistory {
             return Some(Slowness::CpuOrReads);
         }
         let written_bytes: u64 = self.0.iter().map(|sample| sample.written_bytes).sum();
-        if is_lasting(SpeedSample::has_slow_write) && written_bytes < MAX_STARVED_WRITTEN_BYTES {
-            return Some(Slowness::Writes);
-        }
-        let sum_stalls = |skipped_count| {
-            self.sum_stalls(skipped_count, SpeedSample::get_external_stall_duration)
-        };
-        let period_count = if was_slow { self.0.len() } else { 1 };
-        let total = (0..period_count).map(sum_stalls).max()?;
-        (total >= MAX_STALL_TOTAL).then_some(Slowness::Stalls(total))
+        (is_lasting(SpeedSample::has_slow_write) && written_bytes < MAX_STARVED_WRITTEN_BYTES)
+            .then_some(Slowness::Writes)
     }
 }
 
@@ -226,54 +173,6 @@ mod tests {
             );
             assert!(!history.is_healthy(Slowness::CpuOrReads));
         }
-    }
-
-    #[test]
-    fn recurring_stalls_from_outside_are_slow_until_they_have_long_ended() {
-        let stalls = Slowness::Stalls(Duration::from_millis(700));
-        for (period, stall_ms, cpu_share, expected, is_health_expected) in [
-            (3, 50, 0.1, Some(stalls), false),
-            (3, 50, 0.5, None, false),
-            (10, 5000, 0.1, None, false),
-            (40, 5000, 0.1, None, true),
-        ] {
-            let mut history = SpeedHistory::default();
-            for index in 0..STALL_SAMPLE_COUNT {
-                history.record_sample(SpeedSample {
-                    stall_duration: Duration::from_millis(if index % period == 0 {
-                        stall_ms
-                    } else {
-                        0
-                    }),
-                    cpu_share,
-                    ..SpeedSample::default()
-                });
-            }
-            assert_eq!(history.find_slowness(false), expected, "{period}");
-            assert_eq!(history.is_healthy(stalls), is_health_expected, "{period}");
-            record_samples(&mut history, 2 * STALL_SAMPLE_COUNT, [0, 0], 0.1);
-            assert_eq!(history.find_slowness(false), None);
-            assert_eq!(history.find_slowness(true), expected);
-            record_samples(&mut history, STALL_SAMPLE_COUNT, [0, 0], 0.1);
-            assert_eq!(history.find_slowness(true), None);
-        }
-    }
-
-    #[test]
-    fn stolen_time_counts_on_a_busy_server_and_against_that_of_others() {
-        let [typical, noisy, slow] = [0.08, 0.2, 0.4].map(|stolen_share| {
-            let mut history = SpeedHistory::default();
-            let sample = SpeedSample {
-                stolen_share,
-                cpu_share: 0.5,
-                ..SpeedSample::default()
-            };
-            (0..STALL_SAMPLE_COUNT).for_each(|_| history.record_sample(sample));
-            history
-        });
-        assert_eq!(typical.find_slowness(false), None);
-        assert!(!typical.is_healthy(noisy.find_slowness(false).unwrap()));
-        assert!(typical.is_healthy(slow.find_slowness(false).unwrap()));
     }
 
     #[test]

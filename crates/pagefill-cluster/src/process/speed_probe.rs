@@ -4,7 +4,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader},
+    io,
     os::unix::fs::FileExt,
     sync::{Arc, Weak},
     thread::{self, sleep},
@@ -87,34 +87,16 @@ fn read_cpu_time() -> Duration {
     (ClockId::CLOCK_PROCESS_CPUTIME_ID.now()).map_or(Duration::ZERO, Duration::from)
 }
 
-/// Returns the stolen and the total CPU ticks of the machine.
-fn read_machine_ticks() -> Option<[u64; 2]> {
-    const STEAL_INDEX: usize = 7;
-    let mut line = String::new();
-    BufReader::new(File::open("/proc/stat").ok()?)
-        .read_line(&mut line)
-        .ok()?;
-    let fields = line.split_whitespace().skip(1).take(STEAL_INDEX + 1);
-    let ticks: Vec<u64> = fields
-        .map(|field| field.parse().ok())
-        .collect::<Option<_>>()?;
-    Some([*ticks.get(STEAL_INDEX)?, ticks.iter().sum()])
-}
-
 fn run_probe(process: &Weak<Process>, file: File) {
     let (mut sample, mut write_at) = (SpeedSample::default(), Instant::now());
     let mut total_written_bytes = count_written_bytes();
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let (mut sampled_at, mut cpu_time) = (Instant::now(), read_cpu_time());
-    let (mut wake_at, mut ticks) = (Instant::now(), read_machine_ticks());
     while let Some(process) = (process.upgrade()).filter(|process| !process.stopping.is_cancelled())
     {
         let started_at = Instant::now();
-        // The pause between samples meets most stalls, and the short sleeps then follow one.
-        let pause_delay = started_at.saturating_duration_since(wake_at);
         (0..SLEEP_COUNT).for_each(|_| sleep(SLEEP_DURATION));
         sample.wakeup_delay = (started_at.elapsed() / SLEEP_COUNT).saturating_sub(SLEEP_DURATION);
-        sample.stall_duration = pause_delay + SLEEP_COUNT * sample.wakeup_delay;
         // A slow read decides the sample, which a write would only delay.
         if !sample.has_slow_read() && (sample.has_slow_write() || write_at <= started_at) {
             sample.write_duration = process.speed_probe.time_call(DiskCall::Write, &file);
@@ -126,15 +108,9 @@ fn run_probe(process: &Weak<Process>, file: File) {
         let used_time = read_cpu_time().saturating_sub(cpu_time);
         sample.cpu_share = used_time.div_duration_f32(sampled_at.elapsed()) / core_count as f32;
         (sampled_at, cpu_time) = (Instant::now(), cpu_time + used_time);
-        let earlier_ticks = std::mem::replace(&mut ticks, read_machine_ticks());
-        sample.stolen_share = ticks.zip(earlier_ticks).map_or(0.0, |(later, earlier)| {
-            let [stolen, total] = [0, 1].map(|index| later[index].saturating_sub(earlier[index]));
-            stolen as f32 / total.max(stolen).max(1) as f32
-        });
         process.speed_probe.history.lock().record_sample(sample);
         drop(process);
-        wake_at = Instant::now().max(started_at + SAMPLE_INTERVAL);
-        sleep(wake_at.saturating_duration_since(Instant::now()));
+        sleep(SAMPLE_INTERVAL.saturating_sub(started_at.elapsed()));
     }
 }
 
