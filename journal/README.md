@@ -12,6 +12,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Cutting round trips to the dependency depth](round-trips.md)
 - [The bytes, rounds and CPU of a first answer](first-answer-cost.md)
 - [Where the milliseconds of a first answer go](first-answer-timelines.md)
+- [Who gets the CPU in the first 200 ms](first-answer-cpu.md)
 - [When a standby takes over](takeover-timeout.md)
 - [Leaf sketches](leaf-sketches.md)
 - [Choosing a standby's pages by measured benefit](standby-selection.md)

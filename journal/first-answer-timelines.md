@@ -34,6 +34,8 @@ On the quiet machine. Only the last column is an alternating comparison, so the 
 **The median read is slower than on `0fdca77`** by about the client's detection. That release was timed mostly through surviving routers, which suspect an owner after 6 to 14 ms. Now every request first goes to the lost owner, and reaches the standby after 20 to 25 ms: two waits of 4 ms, and the standby's own ping.
 
 ## What remains is CPU
+[A later series](first-answer-cpu.md) continues from here, and keeps two of the changes that this one dropped, in another form.
+
 From 20 to 200 ms after the fault, the servers that inherit tenants use all of their cores. A lost tenant costs 11 to 15 ms in the first 160 ms, on a busy machine and with its later requests. Run-ahead is a quarter of that, and the store client a third; no function has 5%. So a request's first GET leaves 10 to 25 ms after its arrival at the median, and 50 ms after it at p90.
 
 Four changes were tried at once. Each was on in half of the 16 servers, and the halves changed with each of six runs, so that both saw the same stalls of the host. Cells are the mean and p90 of the answers that missed a page, without and then with the change.

@@ -32,7 +32,7 @@ A page of 15 ORM statements took 0.7 to 2.7 s after a failover, against a target
 The Django page has a UUID key, a one-to-one relation, a many-to-many join, `prefetch_related`, a loop over rows, `count()` and `exists()`. Its runs used the first version.
 
 ## What remains
-- In `rack-loss` at `b744603`, predictions still read 3 MB of pages in an outage of 5 s for 20 tenants, and clients sent the statements of a tenth to a third of that. The egress is 70 MB. The probable cause is that the benchmark repeats a short history, whose chance links then look like rules; it was not traced.
+- In `rack-loss` at `b744603`, predictions still read 3 MB of pages in an outage of 5 s for 20 tenants, and clients sent the statements of a tenth to a third of that. The egress is 70 MB. The probable cause is that the benchmark repeats a short history, whose chance links then look like rules. [A repeated statement now teaches none](first-answer-cpu.md#changes).
 - Prediction adds 0.7 store requests and 2 kB to a cold point read, for a reason that was not found.
 - A tenant that has never sent a sequence gets no prediction. Tenants with one schema could share rules, but one tenant would then choose statements that run on another's data.
 - A rule has one source. A parameter from any other statement, or one that the application computes, takes its last value.
