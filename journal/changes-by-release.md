@@ -9,7 +9,9 @@ The [changelog](../CHANGELOG.md) has the upgrade steps and the main features. Th
 - A server that falls silent while it forwards a write no longer blocks that tenant for seconds. Its idle transaction gets `STREAM_EXPIRED` once another writer waits.
 - After a failover, a server fetches the pages of an ORM's next statements in advance. The file `profile` in a tenant's directory holds statement shapes and their last short values.
 - The fill copies the most read trees and tenants first.
-- A lost tenant's first write takes two store round trips. Standbys load from their owners, which halves the store's egress after a loss. While that is saturated, a busy tenant's cold requests get `OVERLOADED` after 1 s.
+- A lost tenant's first write takes two store round trips. Standbys load from their owners, which halves the store's egress after a loss. While that is saturated, a busy tenant's cold request gets `OVERLOADED` if its backlog would take half of the request's deadline.
+- After a failure, first requests get the CPU before later ones, working sets load before fills, and standby loads and moves yield to requests. Page reads that no request waits for are cancelled.
+- An owner prefers standbys that would inherit few other tenants of its rack.
 
 ### Load
 
