@@ -541,3 +541,83 @@ One build had 22 checks that an environment variable disabled one at a time. Eac
 ### The count of a first round's reads
 
 e4f45971 took the least of three counts, so a second round in two of three runs passed. The test now stalls every read, and waits until a runtime with a paused clock is idle, which it is once the first round is sent. After the release, the statement must run without run-ahead, with no further read and no wait. No bound changed. With one page left out of each round, all 8 tests that use it fail. They passed 10 of 10 runs on the busy machine.
+
+## After the work on the seconds after a loss
+
+An independent tester read the product's commits from a657a6ed to 69eea0c4, and recorded histories on five builds. **No acknowledged write was lost, no answer was wrong, and no file differed from its restore.** The check found one open bug, which costs availability.
+
+### Promises and their checks
+
+The harness has only Rust clients and small transactions. So `tests/cases/replication/driver_history_check.py` ("drivers") runs DB-API, `pagefill.aio`, SQLAlchemy, Django and the C library directly, and Knex and `@libsql/client` (HTTP and WebSocket) through the proxy. Its checker replays the commits on stock SQLite. Every result must equal the replay's, and each read or failed transaction must hold in one state that real time allows. So the statements can be any deterministic SQL, such as a schema change. Driver timeouts of 0.15 to 60 s produce unknown outcomes.
+
+| Promise | Check |
+|---|---|
+| An acknowledged write is durable at both levels, also during a fill | Harness, with all 54 kinds of fault; drivers. Each kill drops the write-ahead log's unsynced writes |
+| Each tenant is linearizable, and an error other than `OUTCOME_UNKNOWN` means not applied | The same. Drivers counts the commits in flight at each fault, about 450 a run |
+| A driver applies a write once, replays a transaction only with equal results, and a read settles its unknown outcome | Drivers; harness with `--failover-clients`; `tests/clients/test_transfers.py`, which loses the owner between writes, during `COMMIT` and before its response, under the ORMs and Rust |
+| An open transaction sees nothing of a commit that can be lost | `early_answer_check.py`: random pairs of transactions while the store stalls |
+| Nothing with a hole is uploaded; `restore`, `fork` and `copy` are as current as a read | Harness; drivers, where they are reads of the history, also of spilled commits |
+| A file is marked incomplete unless it is whole; a complete one equals a restore | Drivers, after each kill and at the end; harness |
+| A failing store causes only waits and errors | Both, with store faults that overlap the servers' |
+| A spilled transaction or a schema change is atomic through a failover and a stalled or full disk | Drivers: commits of 6 and 37 MB, `CREATE INDEX` and `VACUUM`, with faults timed into their uploads |
+| A schema change may exceed the statement's and the driver's timeouts | `long_schema_change_through_python_driver.py`: 56 to 254 s, also with its owner wiped |
+| The loss of a zone, a starved server and overload cost no correctness | Drivers: six servers in three zones; 80 clients of heavy reads |
+| A restore in place or an undeletion is applied once, and no server keeps the old schema | Harness with `--undo`; `standby_uses_replaced_schema.py`, aimed at a standby's spare connections |
+| An upgrade from `0fdca77` and its rollback keep all of this | Drivers with `--upgrade`: 13 steps, of which 3 kill all servers while the bucket refuses `replicated` commits, and a fault after each |
+| Each release opens the other's files whole | `local_files_open_in_both_releases.py`: no missing page, and the 20 commits that only the logs had, in both directions |
+
+The replay checker rejects six mutations of a recorded history (`--check-mutations`). `early_answer_check.py` finds the dirty read of c96a4676 within 90 s, and passes on later builds.
+
+### Runs
+
+Release builds on tmpfs and on 6 to 12 cores of a shared machine, at a load average of 50 to 200. Each harness run had `--busy-machine --row-count 5000 --first-byte-ms 30-80`.
+
+| Build | Faults | Acknowledged writes | Acknowledged reads | Failed checks |
+|---|---|---|---|---|
+| a657a6ed, with the first and the drivers twice | 657 | 56,986 | 127,208 | 2 |
+| 30d421e0, from seed 30000 | 490 | 28,114 | 89,098 | None |
+| f5ce78b6, seed 40000; only the drivers and the upgrade | 90 | 16,747 | 21,982 | 4 |
+| 16a380d8, from seed 50000 | 502 | 40,030 | 109,830 | 1, 5, 6 |
+| 16a380d8, from seed 60000 | 509 | 54,164 | 138,800 | 1, 7 |
+
+### Every failed check
+
+| # | Failure | Cause | Action |
+|---|---|---|---|
+| 1 | `drain` was refused, seeds 50002 and 60001 | **An open bug, also in `0fdca77`.** All three members of an idle `replicated` tenant restarted at once, with no commit in their logs. None then knows that it is a member, so the group was not replaced, and the harness lost all three disks over 35 to 40 s. The tenant needs `accept-data-loss`, which loses nothing. Both histories were still judged | `idle_tenant_keeps_group_after_restart.py`, an expected failure. The harness is unchanged, so `--undo` runs can meet it |
+| 2 | Seed 20016: one server's interactive write got `OVERLOADED` for 60 s, at a load average of 200 | About 20 clients queued for a write lock that passed one commit a second, so waits reached the limit of 8 s. With two of its kinds of fault the wait was 9 and 12 s at a load average of 130, and under 2 s on idle cores | None |
+| 3 | In that diagnosis on idle cores, with the limits on time: a recovery of 5.73 s against 5.7 s | A slow owner handed a tenant over in the instant in which its successor lost the store | None |
+| 4 | Two writes got `KEYS_UNAVAILABLE` from a driver, in a failover among mixed releases | It is definite and retryable, but the manual's table of errors lacked it | Added there |
+| 5 | A `VACUUM` got `SQLITE_INTERRUPT` on a stalled disk | Documented, though the message names `TMPDIR` and the stalled file was in the data directory | |
+| 6 | `changes()` got `STREAM_STATE_DISCARDED` beside `0fdca77` | A known issue | |
+| 7 | Seed 60005 could not run its audit | The tester deleted its directory while it ran | |
+
+The errors of 4 to 6 were missing from the check's list of expected ones. It now accepts those three messages, 4 and 6 only during an upgrade, and still requires that such a write is not applied. Nobody else has reviewed that change.
+
+Three first forms of the new checks were wrong:
+
+- A CPU quota made the long schema change cheap, but it then refused the tenant's reads, as the manual says.
+- The check of early answers took an answer within 400 ms of a slowed PUT for early, and reported a dirty read on c96a4676. A slowed PUT takes effect at a random instant, and with a stall the same statements passed on both builds.
+- Its threads sent `COMMIT` up to 7 s late on a starved machine, which expired the stream.
+
+### The commits
+
+Reading found no defect. These could have affected an answer:
+
+| Change | Why it is safe |
+|---|---|
+| Overlapping reads of the lease's token, on the control thread (ac1d55cf, 8e47736d) | A read counts from its own start and only for the token that it expected. A new token's write overlaps nothing |
+| A cache of freed blocks (14121d17) | Every block of a size class is allocated and freed with that class's layout |
+| A witness abandons a read for a takeover (48169b7b) | That future could always be dropped, and the takeover fences as before |
+| No connection attempt during a backoff (30d421e0) | `NotSent` proves only that this call did not run, and never a peer's death |
+| Cancelled misses (e512cdc2) | A read is unlisted under the list's lock, only if nothing else holds it |
+| SQLite's cache outlasts a `replicated` commit (5a57da24) | A request still depends on every page of the cache that it inherits |
+| The fill beside the sketches (d5aa086c) | Sketches are kept with their layers, and not in the database file |
+
+### Not covered
+
+- The limits on recovery times, apart from one short run, and every figure of latency or goodput.
+- More than seven servers, tenants over 80 MB, real power losses, TLS, and any S3 server but the stand-in.
+- The Ruby, PHP and Go drivers on the C library, which have only the scripted failovers of `tests/clients`.
+- Restores in place under the Python and JavaScript drivers, and `copy` during an upgrade.
+- The simulation and the model check were not repeated as part of this check.
