@@ -67,3 +67,21 @@ In two small rack-loss runs, one with the long-tailed store, 2 and 3 of 20 serve
 The fault harness ran 135 partitions, freezes and store faults on three clusters without a violation. In `partitioned_pair_reads_stale_rows.py` the write waits 1.0 s beside one member of `0fdca77`, and 2.5 s if both or the writer run it.
 
 **Cost.** In `cold_start_under_read_limit_never_recovers.py`, where three servers share 300 reads a second, the recovery went from 80 or 90 s to 90 or 100 s. Pausing the token's reads under throttling was rejected: after a rack loss each lapse adds a request for every read.
+
+## Lapses, and the witness's read
+
+Among 600 servers the lease lapsed 70 to 800 times a second, behind a store queue of 160 ms. Its reads ran in turn, so two of over 200 ms sufficed. They now overlap (`ac1d55cf`), which allows 250 ms at the same rate, and run on the [control thread](cpu-pressure.md). A shorter interval would allow more, and add requests just when the store is slow.
+
+A read that reached the witness waited for its open and then 100 ms for a vote that could not come. The witness now pings the other two meanwhile, and asks for a takeover once both have an outage (`48169b7b`). A reply after 400 ms no longer raises the jitter margin.
+
+`69eea0c4` on eight idle servers of a busy machine, with four faults for each cell, in ms:
+
+| Lost | Frozen: read | Write | Killed: read | Write |
+|---|---|---|---|---|
+| Owner and standby | 310 to 382 | 747 to 792 | 183 to 293 | 538 to 626 |
+| Owner and witness | 219 to 256 | 730 to 815 | 116 to 143 | 572 to 606 |
+| Both peers | 207 to 293 | 681 to 753 | 90 to 152 | 539 to 605 |
+
+One write of 24 missed its 800 ms. The same run on `16a380d8`, under more load, had a read of 442 and a write of 826. With the frozen servers resumed between faults, its reads took up to 581 and its writes up to 953, against 427 and 901 on `a657a6ed` in half as many faults. So the margin's change shows no gain.
+
+What remains of a write is 100 ms of detection, the suspension's PUT, 473 ms of lease and the commit's PUT. Detecting in 45 ms would make a witness open the tenant whenever a standby is busy in a failover, so it was not tried. The write of 3,126 ms did not recur.

@@ -114,3 +114,18 @@ A returned server still becomes a standby only when a group changes.
 | A server has less than 80% of the mean load, or another has over 120% | The lighter server takes up to 8 tenants at a time until neither holds. It fills each one first, with spare bandwidth, and keeps a fifth of its disk free |
 
 Load counts bytes, 256 MiB for each tenant and 32 MiB for each request a second. A standby is chosen among servers with disk space to inherit the tenant. A new server takes new tenants and standbys at once, and others from 30 to 45 s later. A server that restarts within 80 s gets back those tenants that are still far from filled. A closed tenant reopens on its last owner, which keeps the files for 30 days, unless it restarts or a fill needs their space.
+
+## Uneven inheritance
+
+Among 600 servers in three zones, a survivor inherited 6 tenants at the median and up to 28, and its first answers slowed with that count, from 375 to 1,172 ms. The first guess was that owners use few standbys. The larger cause is that a server has one to seven partners in any rack, and inherits from each.
+
+Every owner can compute that number from the member list. It now divides a candidate's chance by it, with weighted rendezvous hashing (`021fada1`), which needs no message. A model of that fleet, with tenants of equal cost, gives the count on a lost tenant's new owner:
+
+| Choice of the standby | Median / p90 / p99 / most | Highest load over the mean |
+|---|---|---|
+| The least loaded of three | 7 / 13 / 19 / 25 | 1.03 |
+| **The same, weighted** | 6 / 10 / 14 / 20 | 1.03 |
+| Weighted by the power 1.5 | 6 / 11 / 16 / 24 | 1.03 |
+| Weighted, of one | 6 / 9 / 13 / 18 | 1.45 |
+
+The rest is the variance of independent choices. Existing groups keep their standbys.

@@ -136,3 +136,9 @@ The fill now writes its pages without staging them (`b1d1318`). In 11 alternatin
 
 At 1 Gbit/s the fill used 76% of the link, so the target of 80% is still **missed** for 1 GB. It moves 11 MB in its first 1.1 s and 92% of the link afterwards, so by calculation a tenant of 1.5 GB or more meets it.
 
+
+## Owners that are still loading
+
+Among 600 servers, 21 to 47% of the lost tenants had no loaded standby. An owner that opened from the bucket lacked its working set, so its standby downloaded the same bytes at the same time, while the egress was the limit and fills took most of it. The owner now answers that it is loading, and the standby waits for up to 60 s (`2a13ee90`). A standby's first reads, one for each MiB of its budget, also go before others' later ones: the indexes and interior pages come first, and the sketches are most of the bytes. Neither change was timed by itself.
+
+A status gave zero bytes for every standby that had not finished loading, as it did on `e4f45971`. So the standbys "without bytes" in one benchmark were unloaded ones; why they were was not traced. It now gives their bytes so far.

@@ -18,4 +18,4 @@ A new group prefers a zone that it lacks, which after a zone's loss is the lost 
 Groups return to a zone through the existing search for a better group, within the [repair budget](repair-budget.md). That search keeps the standby if it can, so it mostly replaces witnesses and loads nothing.
 
 ## Evidence
-In virtual time, 24 replicated tenants on nine servers all take a write within 200 ms of a zone's loss. The target's row, with real load, has not been measured.
+In virtual time, 24 replicated tenants on nine servers all take a write within 200 ms of a zone's loss. With real load, the survivors [lack CPU](cpu-pressure.md).

@@ -145,6 +145,35 @@ async fn hot_pages_do_not_wait_for_the_index_and_the_hints() {
     fixture.check_hot_read_without_owner(&status).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn standby_waits_for_what_its_owner_is_downloading() {
+    const GET_LATENCY: Duration = Duration::from_secs(2);
+    let (counts, _subscriber) = CallCounts::start_counting_downloads();
+    let fixture = Fixture::start().await;
+    futures::future::join_all(fixture.nodes.iter().map(Node::shut_down)).await;
+    let (directory, mut nodes) = (tempfile::tempdir().unwrap(), BTreeMap::new());
+    for id in ["new0", "new1", "new2"] {
+        let node = (fixture.network).start_node(directory.path(), id, Default::default());
+        nodes.insert(id, node.await.unwrap());
+    }
+    sleep(SETTLING_TIME).await;
+    let (node, tenant) = (&nodes["new0"], &fixture.tenant);
+    // The owner begins its download 100 ms after its takeover.
+    node.tenants
+        .run_operation(tenant, Operation::Ship)
+        .await
+        .unwrap();
+    let get_status = async || node.status.get_tenant_status(tenant).await.unwrap();
+    let owner = get_status().await.owner.unwrap();
+    fixture.network.stores.lock()[&owner]
+        .config_mut(|config| config.wait_get_per_call = GET_LATENCY);
+    counts.0.lock().clear();
+    sleep(GET_LATENCY * 7 / 8).await;
+    assert_eq!(counts.0.lock().get("Get layers"), None);
+    sleep(6 * SETTLING_TIME).await;
+    assert!(get_status().await.standby.is_some());
+}
+
 /// A table of 40 MB, with one row in each leaf, and one of 2 MB.
 const LARGE_SCHEMA: [&str; 4] = [
     "CREATE TABLE item (id INTEGER PRIMARY KEY, body BLOB)",
