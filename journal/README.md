@@ -4,6 +4,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## The main job
 
+- [The targets and their figures](targets.md)
 - [A main benchmark whose inputs do not decide its result](main-benchmark.md)
 - [Benchmark data that needs no reference copy](benchmark-data.md)
 - [600 servers under the main benchmark](fleet.md)
@@ -131,5 +132,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Losing a server of 70 tenants on one machine](benchmark-failover.md)
 - [The figures of the hot-key benchmark](hot-key-figures.md)
 - [The final figures on one machine](one-machine-figures.md)
+- [Figures of builds between `0fdca77` and `a657a6ed`](intermediate-figures.md)
 - [Lookup hints](lookup-hints.md)
 - [Changes that need no upgrade step, by release](changes-by-release.md)
