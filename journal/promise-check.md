@@ -553,7 +553,7 @@ The harness has only Rust clients and small transactions. So `tests/cases/replic
 | Promise | Check |
 |---|---|
 | An acknowledged write is durable at both levels, also during a fill | Harness, with all 54 kinds of fault; drivers. Each kill drops the write-ahead log's unsynced writes |
-| Each tenant is linearizable, and an error other than `OUTCOME_UNKNOWN` means not applied | The same. Drivers counts the commits in flight at each fault, about 450 a run |
+| Each tenant is linearizable, and an error other than `OUTCOME_UNKNOWN` means not applied | The same. Drivers counts the commits in flight at each fault |
 | A driver applies a write once, replays a transaction only with equal results, and a read settles its unknown outcome | Drivers; harness with `--failover-clients`; `tests/clients/test_transfers.py`, which loses the owner between writes, during `COMMIT` and before its response, under the ORMs and Rust |
 | An open transaction sees nothing of a commit that can be lost | `early_answer_check.py`: random pairs of transactions while the store stalls |
 | Nothing with a hole is uploaded; `restore`, `fork` and `copy` are as current as a read | Harness; drivers, where they are reads of the history, also of spilled commits |
@@ -570,9 +570,20 @@ The replay checker rejects six mutations of a recorded history (`--check-mutatio
 
 ### Runs
 
-Release builds on tmpfs and on 6 to 12 cores of a shared machine, at a load average of 50 to 200. Each harness run had `--busy-machine --row-count 5000 --first-byte-ms 30-80`.
+Release builds on tmpfs and on 6 to 12 cores of a shared machine, at a load average of 25 to 200. Each harness run had `--busy-machine --row-count 5000 --first-byte-ms 30-80`.
 
-| Build | Faults | Acknowledged writes | Acknowledged reads | Failed checks |
+| Run on 69eea0c4, from seed 70000 | Faults | Acknowledged writes | Acknowledged reads | Unknown writes | Longest recovery |
+|---|---|---|---|---|---|
+| Harness, 3 clusters: `--durability bucket,replicated,switched --failover-clients --undo`; **failed check 1** | 185, and 1,079 of clients' links | 14,511 | 43,170 | 218 | 5.9 s |
+| Harness, 2 clusters: `--durability replicated,bucket --commands copy,cutover,revoke` | 126 | 9,599 | 44,054 | 149 | 4.3 s |
+| Harness, 2 clusters of 7 servers: `--failover-clients`, and 15 kinds of fault aimed at members | 103, and 413 of clients' links | 22,492 | 50,618 | 61 | 1.5 s |
+| Drivers, `--seconds 220` | 45 | 6,004 | 8,316 | 46 | 12.5 s |
+| Drivers, `--upgrade` | 40 | 9,244 | 11,121 | 886 | 6.1 s |
+| Total | 499 | 61,850 | 157,279 | 1,360 | |
+
+On that build the harness also checked 568 restores, 126 restores in place and 39 undeletions. The drivers had 146 large commits, and 729 commits in flight at a fault. 1,088 early answers were right, and `test_transfers.py`, the long schema change and 16 cases of upgrades, disks, schemas and large commits passed.
+
+| The same runs on earlier builds | Faults | Acknowledged writes | Acknowledged reads | Failed checks |
 |---|---|---|---|---|
 | a657a6ed, with the first and the drivers twice | 657 | 56,986 | 127,208 | 2 |
 | 30d421e0, from seed 30000 | 490 | 28,114 | 89,098 | None |
@@ -584,7 +595,7 @@ Release builds on tmpfs and on 6 to 12 cores of a shared machine, at a load aver
 
 | # | Failure | Cause | Action |
 |---|---|---|---|
-| 1 | `drain` was refused, seeds 50002 and 60001 | **An open bug, also in `0fdca77`.** All three members of an idle `replicated` tenant restarted at once, with no commit in their logs. None then knows that it is a member, so the group was not replaced, and the harness lost all three disks over 35 to 40 s. The tenant needs `accept-data-loss`, which loses nothing. Both histories were still judged | `idle_tenant_keeps_group_after_restart.py`, an expected failure. The harness is unchanged, so `--undo` runs can meet it |
+| 1 | `drain` was refused, seeds 50002, 60001 and 70002 | **An open bug, also in `0fdca77`.** All three members of an idle `replicated` tenant restarted at once, with no commit in their logs. None then knows that it is a member, so the group was not replaced, and the harness lost all three disks over 10 to 40 s. The tenant needs `accept-data-loss`, which loses nothing. The histories were still judged | `idle_tenant_keeps_group_after_restart.py`, an expected failure. The harness is unchanged. The last three of six `--undo` runs met it, and the case fails on `0fdca77`, a657a6ed and 16a380d8 alike |
 | 2 | Seed 20016: one server's interactive write got `OVERLOADED` for 60 s, at a load average of 200 | About 20 clients queued for a write lock that passed one commit a second, so waits reached the limit of 8 s. With two of its kinds of fault the wait was 9 and 12 s at a load average of 130, and under 2 s on idle cores | None |
 | 3 | In that diagnosis on idle cores, with the limits on time: a recovery of 5.73 s against 5.7 s | A slow owner handed a tenant over in the instant in which its successor lost the store | None |
 | 4 | Two writes got `KEYS_UNAVAILABLE` from a driver, in a failover among mixed releases | It is definite and retryable, but the manual's table of errors lacked it | Added there |
