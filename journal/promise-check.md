@@ -544,7 +544,7 @@ e4f45971 took the least of three counts, so a second round in two of three runs 
 
 ## After the work on the seconds after a loss
 
-An independent tester read the product's commits from a657a6ed to 69eea0c4, and recorded histories on five builds. **No acknowledged write was lost, no answer was wrong, and no file differed from its restore.** The check found one open bug, which costs availability.
+An independent tester read the product's commits from a657a6ed to 69eea0c4, apart from 56f930ce, a9badebb, 6c8ae69f and the two reverts, and recorded histories on five builds. **No acknowledged write was lost, no answer was wrong, and no file differed from its restore.** The check found one open bug, which costs availability.
 
 ### Promises and their checks
 
@@ -603,7 +603,7 @@ On that build the harness also checked 568 restores, 126 restores in place and 3
 | 6 | `changes()` got `STREAM_STATE_DISCARDED` beside `0fdca77` | A known issue | |
 | 7 | Seed 60005 could not run its audit | The tester deleted its directory while it ran | |
 
-The errors of 4 to 6 were missing from the check's list of expected ones. It now accepts those three messages, 4 and 6 only during an upgrade, and still requires that such a write is not applied. Nobody else has reviewed that change.
+The errors of 4 to 6 were missing from the check's list of expected ones. It now accepts those three messages, 4 and 6 only during an upgrade, and still requires that such a write is not applied. A second reader accepted that change: the three errors are definite and documented. It is weaker in one respect, as the error of a stalled file is accepted at any time of a run, and not only during a stall.
 
 Three first forms of the new checks were wrong:
 
