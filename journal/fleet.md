@@ -10,7 +10,7 @@ The first rehearsal overloaded its hosts before any fault, so it left a third: *
 
 They do, at 23%. The large run then had 200 such hosts.
 
-[docs/fleet.md](../docs/fleet.md) has its figures. The three runs took 17, 22 and 279 core-hours.
+Its first answers took 293 / 3,824 ms (median / p99) after the racks' losses, and 65% failed after the zone's. Those samples were of a twelfth of the tenants. The three runs took 17, 22 and 279 core-hours.
 
 4. **Where does the time go at 600 servers?** The large run kept the samples of two clients and no server's timeline, so it could not divide a first answer into detection, CPU, the store and peers, nor say which machines were last. Loopback cannot either: its detection has no round trip, and its servers share their cores. The same layout runs on `a657a6ed`, with each machine's counters and every request's log line.
 5. **Do the changes that followed hold at that size?** They concern the store's shared link, slow machines and a zone's CPU, and were measured only in models and on one machine. The same command runs again. A smaller fleet would have neither the slow machines nor 600 peers for each server, and could not be compared.
@@ -100,7 +100,7 @@ There are 50 clients, two on each of 25 machines, as this network delays first p
 | Condition of the targets | Here |
 |---|---|
 | Sizes from 200 MB to 30 GB, with a median of 1 GB | 78% of 200 MB, 14% of 500 MB, 6% of 1 GB and 1.7% of 2.5 GB. Larger working sets would not load within the setup |
-| Owners with whole files, and loaded standbys | The disks hold only working sets. The setup ended after 9 minutes, with a third of the first rack's standbys not loaded |
+| Owners with whole files, and loaded standbys | The disks hold only working sets. The setups ended after 9 to 10 minutes, with 32% and 11% of the first rack's standbys not loaded. The first one's histories reached three quarters of their length |
 | 50% CPU before a rack's loss, and 40% before a zone's | See the tables. The machines' network and neighbours use more of it than the servers |
 | A held-out schema; the long-tailed store | Left out |
 | Fills to their end | Paused after 40 s |
@@ -111,5 +111,7 @@ A campaign did not keep the time at which a request reached the standby, so a re
 The run of `16a380d8` was given up after 118 core-hours, before any tenant was open. The clients waited for every server to be `up`, and 108 of 600 were `draining`, as they had found themselves slow. `c72684ef` lets the setup go on. My rehearsals on loopback had no stolen CPU time.
 
 These machines were noisier than the first run's: without any tenant, half lost 6% of their CPU to other machines, a quarter 15%, and a tenth 24%. So many of the declarations were right, but they did not last. Servers on 162 of the 200 machines made 4,066 of them in three minutes. One server switched its state every 3 or 4 s, at 29 to 53% of stolen time. From reading the code, each check asks 12 newly drawn peers whether they are much faster, and one draw of slow peers ends the shedding.
+
+`69eea0c4` removed the rule for stolen time, and the run was repeated on it. The three clusters took 326, 118 and 320 core-hours.
 
 An empty machine sent 4,300 TCP segments a second, against 10,000 before [the keepalive change](routing.md#keepalive-probes).

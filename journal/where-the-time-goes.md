@@ -1,20 +1,83 @@
 # Where the time goes at 600 servers
 
-The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and then one of three zones. Each lost tenant sends a request at the fault. [fleet.md](fleet.md#the-runs-with-timelines) has the command and the conditions that were not met. The tables are those of `pagefill-bench merge --breakdown`, from one run of `a657a6ed`. Times are in ms after the fault.
+The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and then one of three zones. Each lost tenant sends a request at the fault. [fleet.md](fleet.md#the-runs-with-timelines) has the command and the conditions that were not met. The tables are those of `pagefill-bench merge --breakdown`, from one run each of `a657a6ed` and, after the changes that it led to, `69eea0c4`. The command was the same, but the machines were not: other machines took 7% of their CPU in the first run, and 17% in the second. No change's own gain was measured at this size. Times are in ms after the fault.
 
 ## The time and the limit
 | | Median | p90 | p99 | Failed |
 |---|---|---|---|---|
 | **The limit of this hardware** | **70** | **130** | **180** | 0 |
-| The first rack | 310 | 967 | 2,516 | 0.1% |
+| **`69eea0c4`:** the first rack | 287 | 581 | 1,943 | 0.2% |
+| The six racks | 329 | 865 | 2,749 | 0.2% |
+| The zone | 4,990 | Failed | Failed | 50% |
+| **`a657a6ed`:** the first rack | 310 | 967 | 2,516 | 0.1% |
 | The six racks | 504 | 1,466 | Failed | 1.3% |
 | The zone | Failed | Failed | Failed | 81% |
 
-The limit is 12 ms for the first request's delay and three network round trips, and then one store request for a read and two for a write. On an idle link, a GET took 57 at the median and 84 at p99. Writes are a fifth of the mix, so they set the p90 and the p99. The egress does not raise it: the mean answer's 96 kB take 137 at 0.7 MB/s. Nor does the CPU: at 0.4 ms for a read and 2 for a write, a rack needs 8 ms of the idle cores, and the zone 65.
+The limit is 12 ms for the first request's delay and three network round trips, and then one store request for a read and two for a write. On an idle link, a GET took 57 at the median and 84 at p99. Writes are a fifth of the mix, so they set the p90 and the p99. The egress does not raise it: the mean answer's 69 to 96 kB take at most 137 at 0.7 MB/s. Nor does the CPU: at 0.4 ms for a read and 2 for a write, a rack needs 8 ms of the idle cores, and the zone 65.
 
-## Phases
+After a rack's loss, `69eea0c4` takes 4.7 times the limit at the median, and 15 times at p99.
+
+## `69eea0c4`
+### Phases
 A machine has finished when its last lost tenant has, and counts once for each loss. An error never finishes.
 
+| Phase | Limit | Half of the machines | 90% | The last | A tenant: median / p99 |
+|---|---|---|---|---|---|
+| **Six racks** | | | | | |
+| Detection | 12 | 256 | 551 | 4,111 | 78 / 552 |
+| First store request | 15 | 299 | 675 | 2,432 | 122 / 912 |
+| First answer | 180 | 640 | 1,628 | Failed | 329 / 2,749 |
+| Takeover | 130 | 2,661 | 3,469 | Never | 1,651 / 4,032 |
+| New standby loaded | 11,000 | Over 40 s | | | 31% within 40 s |
+| Fill | 250,000 | Over 40 s | | | 1.8% within 40 s |
+| **The zone** | | | | | |
+| Detection | 12 | 1,619 | 3,836 | 5,082 | 286 / 1,767 |
+| First store request | 15 | 2,504 | 4,365 | 5,109 | 634 / 3,422 |
+| First answer | 180 | Failed | | | 50% within 5 s |
+| Takeover | 130 | 15,771 | Never | | 4,863 / 22,838 |
+
+A takeover's limit is 45 ms of silence and one PUT; without a write, a standby waits up to 2 s on purpose. The last two limits are a working set of 7.7 MB and a backup of 175 MB, at 0.7 MB/s. In the zone's outage most status requests timed out, so those two phases were not measured. "Never" means that no takeover was logged before the next loss or the end, as for 0.3% of the tenants; the cause was not found.
+
+### Computing, sending, disk and waiting
+The mean correct answer, from the servers' log lines:
+
+| Part | Racks, fastest 90% | Slowest 10% | Zone, fastest 90% |
+|---|---|---|---|
+| Client, and the response | 18 (6%) | 34 (2%) | 93 (5%) |
+| Waiting for detection | 90 (27%) | 263 (19%) | 231 (12%) |
+| Waiting for earlier attempts and routing | 10 (3%) | 149 (11%) | 128 (7%) |
+| Waiting for a takeover | 36 (11%) | 303 (21%) | 371 (19%) |
+| Waiting for the scheduler or a vote | 17 (5%) | 50 (4%) | 220 (12%) |
+| Computing: SQL and run-ahead, with their time in the run queue | 21 (6%) | 113 (8%) | 206 (11%) |
+| Waiting for pages from the store | 127 (38%) | 395 (28%) | 424 (22%) |
+| Waiting for a commit or a lease | 14 (4%) | 116 (8%) | 247 (13%) |
+
+The surviving machines, from their kernels' counters, from the fault until 90% of them had answered. Sending is the CPU time of everything but the servers.
+
+| Share of the cores' time | Racks: before | After | The last 10%, after | Zone: before | After |
+|---|---|---|---|---|---|
+| The servers | 25% | 30% | 36% | 28% | 45% |
+| Sending: the network's tunnels, the store gateway and the kernel's own work | 18% | 20% | 18% | 23% | 32% |
+| Stolen by other machines | 17% | 16% | 32% | 14% | 16% |
+| Idle, with disk requests outstanding | 4% | 4% | 3% | 7% | 2% |
+| Idle | 36% | 31% | 12% | 29% | 6% |
+| **Share of the time in which a task waited** for a core | 36% | 45% | 69% | 43% | 81% |
+| For the disk | 12% | 12% | 22% | 21% | 16% |
+| Sent; written to disk, in MB/s | 12; 24 | 11; 19 | 7; 14 | 12; 63 | 5; 34 |
+
+### Why the last ones were last, and what stands in the way
+| Cause | Evidence |
+|---|---|
+| **A slower machine** | The answers took 277 / 1,218 where under 10% of the CPU was stolen, and 759 / failed where over 40% was, as for a ninth of them. Such machines keep their tenants, as [shedding them oscillated](fleet.md#the-setup-that-never-ended). There were 2,634 failovers from live servers, against 1,569 |
+| **More work** | A server inherited 5 to 8 tenants at the median, and up to 31, which is no more even than before. With under 4 the median was 260, and with 24 or more it was 727 |
+| **Waiting for detection** | It takes 58 at the median even where little CPU is stolen. From reading the client, it is about eight network round trips in series |
+| **Waiting for the store** | Its longest queue fell from 191 to 48 at the median, and a GET took 67 / 244 there. The baselines are still 85 to 100 |
+| **Waiting for a takeover** | Only 6% of the reads still do, but they take over 1,100 at the median, against 291 |
+| **No standby** | 22% lacked one, and 37% on the last machines. The fills still take about 1,000 MB/s and the working sets 250 |
+| **The zone: every machine** | They were 92% busy for 25 s. They had been 65% busy before it, partly with earlier fills, and two thirds of them remained. Nearly all failed requests timed out, and under 1% were refused, so the servers probably worked on requests that could no longer be answered in time |
+
+## `a657a6ed`
+### Phases
 | Phase | Limit | Half of the machines | 90% | The last | A tenant: median / p99 |
 |---|---|---|---|---|---|
 | **Six racks** | | | | | |
@@ -30,9 +93,7 @@ A machine has finished when its last lost tenant has, and counts once for each l
 | First answer | 180 | Failed | | | 19% within 5 s |
 | Takeover | 130 | 28,558 | Never | | 5,344 / 35,973 |
 
-A takeover's limit is 45 ms of silence and one PUT; without a write, a standby waits up to 2 s on purpose. The last two limits are a working set of 7.7 MB and a backup of 175 MB, at 0.7 MB/s. In the zone's outage most status requests timed out, so those two phases were not measured.
-
-## Computing, sending, disk and waiting
+### Computing, sending, disk and waiting
 The mean correct answer, from the servers' log lines:
 
 | Part | Racks, fastest 90% | Slowest 10% | Zone, fastest 90% |
@@ -59,7 +120,7 @@ The surviving machines, from their kernels' counters, from the fault until 90% o
 | For the disk | 11% | 11% | 23% | 17% | 14% |
 | Sent; written to disk, in MB/s | 9; 18 | 9; 14 | 8; 17 | 12; 37 | 5; 23 |
 
-## Why the last ones were last
+### Why the last ones were last
 | Cause | Evidence |
 |---|---|
 | **A slower machine** | The median answer took 399 where under 10% of the CPU was stolen, and 2,158 where over 40% was. Eight machines had over 35% for three minutes, and no server declared itself slow for its CPU |
