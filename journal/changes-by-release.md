@@ -12,6 +12,7 @@ The [changelog](../CHANGELOG.md) has the upgrade steps and the main features. Th
 - A lost tenant's first write takes two store round trips. Standbys load from their owners, which halves the store's egress after a loss. While that is saturated, a busy tenant's cold request gets `OVERLOADED` if its backlog would take half of the request's deadline.
 - After a failure, first requests get the CPU before later ones, working sets load before fills, and standby loads and moves yield to requests. Page reads that no request waits for are cancelled.
 - An owner prefers standbys that would inherit few other tenants of its rack.
+- An idle connection between servers sends a keepalive probe once a minute. Clients ping and retry a busy server less often.
 
 ### Load
 
