@@ -1,8 +1,9 @@
 """Creates tenants, and waits for their replica groups."""
 
 import sqlite3
+from typing import Any
 
-from harness import Cluster, Server, wait_until
+from harness import BINARY, Cluster, Server, wait_until
 
 SMALL_SERVER_FLAGS = ("--worker-threads", 2, "--wal-size", "8MiB")
 SERVER_FLAGS = ("--worker-threads", 2)
@@ -48,3 +49,24 @@ def import_database(cluster: Cluster, tenant: str, *statements: str) -> None:
     connection.close()
     cluster.run_cli("import", tenant, path, *cluster.store_flags)
     path.unlink()
+
+
+def start_cluster(
+    cluster: Cluster, server_count: int, *flags: Any, binaries: dict[int, str] | None = None
+) -> list[Server]:
+    """Start the store and the servers. `binaries` replaces the program of the servers with those indexes."""
+    cluster.start_store("--no-fsync", "--worker-threads", 2)
+    servers = [
+        cluster.start_server(
+            f"s{index}",
+            "--worker-threads",
+            2,
+            "--wal-size",
+            "32MiB",
+            *flags,
+            binary=(binaries or {}).get(index, BINARY),
+        )
+        for index in range(1, server_count + 1)
+    ]
+    wait_for_members(cluster, servers)
+    return servers

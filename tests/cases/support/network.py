@@ -36,3 +36,9 @@ def limit_store_link(direction, megabits_per_second):
         f"tc filter add dev lo protocol ip parent 1: u32 match ip {port_field} 9000 0xffff flowid 1:1",
     ]:
         subprocess.run(command.split(), check=True)
+
+
+def reject_connections(port: int) -> None:
+    """Answer each packet to `port` with a reset, until `Cluster.heal_links`."""
+    chain = f"chain output {{ type filter hook output priority 0; tcp dport {port} reject with tcp reset; }}"
+    subprocess.run(["nft", "-f", "-"], input=f"table ip partition {{ {chain}; }}", text=True, check=True)

@@ -1,5 +1,7 @@
 """Starts, measures and limits processes."""
 
+import glob
+import os
 import subprocess
 import sys
 import threading
@@ -76,3 +78,37 @@ class MemoryLimiter:
                     self.killed.append(name)
                     server.process.kill()
             time.sleep(0.02)
+
+
+def list_child_ids(process_id: int) -> list[int]:
+    child_ids = []
+    for path in Path(f"/proc/{process_id}/task").glob("*/children"):
+        try:
+            child_ids += map(int, path.read_text().split())
+        except OSError:
+            pass
+    return child_ids
+
+
+def read_process_resident_mib(process_id: int) -> int:
+    """Return 0 for a process that has ended."""
+    try:
+        return int(Path(f"/proc/{process_id}/statm").read_text().split()[1]) >> 8
+    except OSError:
+        return 0
+
+
+def measure_unlinked_mib(process_id: int) -> int:
+    byte_count = 0
+    for path in Path(f"/proc/{process_id}/fd").iterdir():
+        try:
+            byte_count += path.stat().st_blocks * 512 if os.readlink(path).endswith("(deleted)") else 0
+        except OSError:
+            pass
+    return byte_count >> 20
+
+
+def build_faketime_environment(offset_seconds: float) -> dict[str, str]:
+    """Return the variables that shift a process's wall clock, and leave its monotonic clock unchanged."""
+    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
+    return {"LD_PRELOAD": library, "FAKETIME": f"{offset_seconds:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}

@@ -102,3 +102,8 @@ def run_cursor(url: str, sql: str, token: str | None = None) -> list[dict[str, A
     if status != 200:
         raise RequestError(body["code"] if isinstance(body, dict) else f"HTTP_{status}", str(body))
     return [json.loads(line) for line in body.splitlines()[1:]]
+
+
+def build_count_query(row_count: int) -> str:
+    """Return a query that reads no table, and uses about 0.2 s of CPU for each million of `row_count`."""
+    return f"WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c LIMIT {row_count}) SELECT count(*) FROM c"

@@ -1,0 +1,82 @@
+"""One `insert()` of Eloquent adds two rows and succeeds, if the connection is reset before its response.
+
+Eloquent repeats any statement whose error contains "reset by peer". The C library puts that text in the
+`OUTCOME_UNKNOWN` of a write without a key: on a server of `0fdca77`, or with `--proxy` on a current server behind
+`pagefill proxy`. `--control` closes the connection without a reset. It needs `php-illuminate-database`.
+"""
+
+import contextlib
+import os
+import select
+import socket
+import struct
+import subprocess
+import sys
+import threading
+
+from harness import BINARY, BugFound, Case, Cluster, run_case, send_request, wait_until
+from support.c_library import LIBRARY_PATH
+from support.cluster import SERVER_FLAGS
+
+CASES = [Case(bug=305, expected_failure="."), Case(bug=305, flags="--proxy", expected_failure=".")]
+
+BALANCER_ADDRESS = ("127.0.0.1", 7000)
+MARKER = "invoice-17"
+PHP_PROGRAM = f"""
+require 'Illuminate/Database/autoload.php';
+$manager = new Illuminate\\Database\\Capsule\\Manager();
+$manager->addConnection(['driver' => 'sqlite', 'database' => $argv[1]]);
+try {{
+    $manager->getConnection()->table('payments')->insert(['reference' => '{MARKER}']);
+    echo 'success';
+}} catch (Illuminate\\Database\\QueryException $error) {{
+    echo $error->getMessage();
+}}
+"""
+
+
+def start_balancer(target: tuple[str, int], sends_reset: bool) -> None:
+    """Forward TCP to `target`, and end one connection in place of the response to the write."""
+    listener, has_failed = socket.create_server(BALANCER_ADDRESS), threading.Event()
+
+    def forward_bytes(client: socket.socket) -> None:
+        with client, socket.create_connection(target) as server, contextlib.suppress(OSError):
+            has_write = False
+            while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
+                has_write |= MARKER.encode() in data
+                if has_write and data.startswith(b"HTTP/1.1 200") and not has_failed.is_set():
+                    has_failed.set()
+                    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", sends_reset, 0))
+                    return
+                (server if source is client else client).sendall(data)
+
+    def accept_connections() -> None:
+        while True:
+            threading.Thread(target=forward_bytes, args=[listener.accept()[0]], daemon=True).start()
+
+    threading.Thread(target=accept_connections, daemon=True).start()
+
+
+def check_row_count(cluster: Cluster, is_control: bool) -> str:
+    uses_proxy = "--proxy" in sys.argv
+    cluster.start_store()
+    binary = BINARY if uses_proxy else os.environ["PAGEFILL_PREVIOUS_BINARY"]
+    server = cluster.start_server("s1", *SERVER_FLAGS, binary=binary)
+    cluster.call_admin("PUT", "tenants/app")
+    cluster.execute_sql("app", "CREATE TABLE payments (reference)")
+    if uses_proxy:
+        cluster.start_process("proxy", [BINARY, "proxy", "--url", server.url])
+        wait_until(lambda: send_request("GET", "http://127.0.0.1:8000/health"), "the proxy")
+    start_balancer(("127.0.0.1", 8000) if uses_proxy else (server.host, 8080), sends_reset=not is_control)
+    link_path = cluster.directory / "app.pagefill"
+    link_path.write_text("http://{}:{}/t/app/".format(*BALANCER_ADDRESS))
+    (cluster.directory / "libsqlite3.so.0").symlink_to(LIBRARY_PATH)
+    environment = os.environ | {"LD_LIBRARY_PATH": str(cluster.directory)}
+    outcome = subprocess.check_output(["php", "-r", PHP_PROGRAM, link_path], env=environment, text=True, timeout=90)
+    [(row_count,)] = cluster.execute_sql("app", "SELECT count(*) FROM payments")
+    if row_count != 1:
+        raise BugFound(f"expected 1 row after one insert(), got {row_count}; the program saw {outcome!r}")
+    return f"the table has 1 row, and the program saw {outcome!r}"
+
+
+run_case(check_row_count)
