@@ -29,6 +29,7 @@ mod connection;
 mod connection_state;
 mod effects;
 mod error;
+mod lost_transaction;
 pub mod relay;
 mod request;
 mod result;

@@ -107,12 +107,11 @@ impl RelayedStream {
         // For such a client, the statements that follow an `OR ROLLBACK` commit by themselves.
         effects.may_commit |= sender.is_native && effects.may_write;
         let mut request =
-            session.prepare_request(payload, &effects, state, Some(self.inspect_baton))?;
+            session.prepare_request(payload, &effects, state, Some(self.inspect_baton), false)?;
         let key = sender.key.clone().map(HeaderValue::from_maybe_shared);
         request.application_key =
             (key.transpose()).map_err(|_| Error::misuse("the Idempotency-Key is invalid"))?;
-        let reply = session.send_request(request, &effects).await;
-        let reply = reply.map_err(|failure| failure.into_error(&effects))?;
+        let reply = session.send_request(request, &effects).await?;
         Ok(Response {
             baton: reply.baton,
             content: reply.content,

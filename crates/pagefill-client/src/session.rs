@@ -4,6 +4,8 @@
 //!
 //! - A baton denotes the stream as of the response that returned it. One that has a transaction is
 //!   valid for a single request.
+//! - A request of a transaction that fails or is dropped loses that transaction. Until a rollback,
+//!   every other statement is refused, so no part of it commits.
 //! - A transaction is replayed only if no copy of its last request can have committed, and only while
 //!   the application has seen a response to each earlier one.
 //! - A keyed request never continues a stream in a tenant that was created after that stream got state.
@@ -16,6 +18,7 @@ use tokio::time::Instant;
 use crate::codec::{Failure, Remedy, Reply};
 use crate::connection_state::{ConnectionState, TRANSIENT_SETTING};
 use crate::effects::{Effects, TransactionFacts};
+use crate::lost_transaction::LostTransaction;
 use crate::request::{BatonInspector, Payload, Request, RequestKind};
 use crate::routing::{Heartbeats, Router, Safety};
 use crate::transcript::Transcript;
@@ -29,6 +32,8 @@ const CLOSE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 pub(crate) struct PreparedRequest {
     request: Request,
     next_state: ConnectionState,
+    /// Whether the request's failure becomes the cause of a lost transaction.
+    may_lose_transaction: bool,
     pub application_key: Option<HeaderValue>,
 }
 
@@ -51,6 +56,8 @@ pub(crate) struct Session {
     /// Whether the stream of `baton` may lack `state`.
     needs_restoration: bool,
     transaction: Option<OpenTransaction>,
+    /// Can be present without `transaction`, if the server has ended that or never reported it.
+    pub lost_transaction: Option<LostTransaction>,
     /// The tenant's epoch when the stream got its state or its transaction.
     stream_epoch: Option<u64>,
     may_have_written: bool,
@@ -72,6 +79,7 @@ impl Session {
             state: ConnectionState::default(),
             needs_restoration: false,
             transaction: None,
+            lost_transaction: None,
             stream_epoch: None,
             may_have_written: false,
             has_lost_counters: false,
@@ -123,14 +131,28 @@ impl Session {
         (self.baton, self.needs_restoration) = (Some(baton), false);
     }
 
-    /// `state` is [`Self::get_state`], with the SQL that `payload` stores.
+    /// Continues on a new stream with the counters of `baton`, which is that of a stream that is gone.
+    pub fn restart(&mut self, baton: String) {
+        (self.baton, self.needs_restoration) = (Some(baton), true);
+    }
+
+    /// `state` is [`Self::get_state`], with the SQL that `payload` stores. `opens_transaction` means that
+    /// the application expects a transaction even if the request fails.
+    ///
+    /// The transaction counts as lost from here until [`Self::send_request`] has a reply.
     pub fn prepare_request(
-        &self,
+        &mut self,
         mut payload: Payload,
         effects: &Effects,
         state: ConnectionState,
         baton_inspector: Option<BatonInspector>,
+        opens_transaction: bool,
     ) -> Result<PreparedRequest> {
+        if let Some(lost) = &self.lost_transaction
+            && (effects.needs_transaction || self.transaction.is_none())
+        {
+            return Err(lost.error.clone());
+        }
         self.check_lost_state(effects)?;
         let (next_state, mut has_probe) = (state.predict(effects), false);
         if let Payload::Pipeline(requests) = &mut payload
@@ -141,15 +163,42 @@ impl Session {
         }
         let mut request = Request::new(payload, baton_inspector)?;
         request.has_probe = has_probe;
+        let may_lose_transaction =
+            self.lost_transaction.is_none() && (opens_transaction || self.transaction.is_some());
+        if may_lose_transaction {
+            let cause = Failure::possibly_run(Error::new("CANCELLED", "a request was cancelled"));
+            self.lost_transaction = Some(LostTransaction::new(&cause.into_error(effects), false));
+        }
         Ok(PreparedRequest {
             request,
             next_state,
+            may_lose_transaction,
             application_key: None,
         })
     }
 
-    /// After a failure the transaction keeps its baton, but is never replayed.
     pub async fn send_request(
+        &mut self,
+        prepared: PreparedRequest,
+        effects: &Effects,
+    ) -> Result<Reply> {
+        let may_lose_transaction = prepared.may_lose_transaction;
+        let result = self.deliver_request(prepared, effects).await;
+        let result = result.map_err(|failure| failure.into_error(effects));
+        match &result {
+            Ok(reply) if may_lose_transaction || reply.is_autocommit => {
+                self.lost_transaction = None
+            }
+            Err(error) if may_lose_transaction => {
+                self.lost_transaction = Some(LostTransaction::new(error, false))
+            }
+            _ => {}
+        }
+        result
+    }
+
+    /// After a failure the transaction keeps its baton, but is never replayed.
+    async fn deliver_request(
         &mut self,
         prepared: PreparedRequest,
         effects: &Effects,
@@ -158,6 +207,7 @@ impl Session {
             request,
             mut next_state,
             application_key,
+            ..
         } = prepared;
         let timeout = (self.router.config).get_request_timeout(effects.facts.has_schema_change);
         let deadline = Instant::now() + timeout;
@@ -432,11 +482,12 @@ impl Session {
     }
 }
 
-/// Returns whether the stream is known to be gone.
-pub(crate) async fn close_stream(router: &Router, baton: &str) -> bool {
+/// If the stream is known to be gone, returns a baton for [`Session::restart`].
+pub(crate) async fn close_stream(router: &Router, baton: &str) -> Option<String> {
     let deadline = Instant::now() + router.config.timeout.min(CLOSE_TIMEOUT);
     match (router.send_request(&Request::close(), Some(baton), Safety::default(), deadline)).await {
-        Ok(_) => true,
-        Err(failure) => failure.error.code() == "STREAM_EXPIRED",
+        // The next request finds it expired, and so gets its restart baton.
+        Ok(_) => Some(baton.to_owned()),
+        Err(failure) => failure.restart_baton,
     }
 }

@@ -1,11 +1,7 @@
 //! The transaction that the application expects on its session.
 //!
-//! Invariants:
-//!
-//! - Before the first `await` of a request, the state is set to what a lost response would leave.
-//!   Dropping the future is therefore the same as losing the response.
-//! - After a request of a transaction has failed, the transaction's baton is used only to close the
-//!   stream. Every statement is refused until the application rolls back, which needs no server.
+//! A rollback needs no server. If none can be told, the transaction's baton is used only to close its
+//! stream.
 
 use std::time::Duration;
 
@@ -13,66 +9,39 @@ use pagefill_hrana::{Error as WireError, StreamRequest};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use crate::codec::{Failure, RequestResult};
+use crate::codec::RequestResult;
 use crate::effects::{Effects, TransactionFacts};
+use crate::lost_transaction::LostTransaction;
 use crate::request::{Payload, Request};
 use crate::routing::{Router, Safety};
 use crate::session::{Session, close_stream};
-use crate::{Error, ErrorKind, Result, TransactionMode};
+use crate::{Error, Result, TransactionMode};
 
 /// By default, the server itself rolls back a transaction that has been idle this long.
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The transaction that the application expects.
-#[derive(Clone)]
-enum Transaction {
-    None,
-    /// Its BEGIN goes with the next statement.
-    Queued(TransactionMode),
-    Open,
-    /// It cannot commit. `is_stream_intact` means that the server has kept the stream for a ROLLBACK.
-    Aborted {
-        is_stream_intact: bool,
-        error: Error,
-    },
-}
-
-impl Transaction {
-    fn abort(is_stream_intact: bool, cause: &Error) -> Self {
-        let error = match cause.kind() {
-            ErrorKind::OutcomeUnknown => Error::new(
-                "OUTCOME_UNKNOWN",
-                format!(
-                    "the transaction may have committed; roll back to continue. The cause: {}",
-                    cause.message()
-                ),
-            ),
-            _ => Error::new(
-                "TRANSACTION_ABORTED",
-                format!("the transaction cannot commit; roll back to continue. The cause: {cause}"),
-            ),
-        };
-        Self::Aborted {
-            is_stream_intact,
-            error,
-        }
-    }
+/// The baton that follows a ROLLBACK.
+enum RollbackOutcome {
+    StreamIntact(String),
+    /// The baton has only the stream's counters.
+    StreamExpired(String),
 }
 
 pub(crate) struct Stream {
     session: Session,
-    transaction: Transaction,
+    /// The BEGIN that goes with the next statement.
+    queued_begin: Option<TransactionMode>,
     /// The baton of a transaction that may still hold the write lock.
     abandoned_baton: Option<String>,
-    /// Returns the baton after the ROLLBACK of a dropped transaction.
-    background_rollback: Option<JoinHandle<Option<String>>>,
+    /// The ROLLBACK of a dropped transaction.
+    background_rollback: Option<JoinHandle<Option<RollbackOutcome>>>,
 }
 
 impl Stream {
     pub fn new(router: Router) -> Self {
         Self {
             session: Session::new(router, None),
-            transaction: Transaction::None,
+            queued_begin: None,
             abandoned_baton: None,
             background_rollback: None,
         }
@@ -81,12 +50,12 @@ impl Stream {
     /// Returns a stream with the same settings that shares no state on the server with this one.
     pub fn duplicate(&self, router: Router) -> Self {
         let cause = Error::new("MISUSE", "the transaction belongs to another process");
+        let mut session = self.session.duplicate(router);
+        session.lost_transaction = (self.is_in_transaction() && self.queued_begin.is_none())
+            .then(|| LostTransaction::new(&cause, false));
         Self {
-            session: self.session.duplicate(router),
-            transaction: match self.transaction {
-                Transaction::None | Transaction::Queued(_) => self.transaction.clone(),
-                _ => Transaction::abort(false, &cause),
-            },
+            session,
+            queued_begin: self.queued_begin,
             abandoned_baton: None,
             background_rollback: None,
         }
@@ -97,14 +66,13 @@ impl Stream {
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        !matches!(self.transaction, Transaction::None)
+        self.queued_begin.is_some()
+            || self.session.get_facts().is_some()
+            || self.get_abort_error().is_some()
     }
 
     pub fn get_abort_error(&self) -> Option<&Error> {
-        match &self.transaction {
-            Transaction::Aborted { error, .. } => Some(error),
-            _ => None,
-        }
+        Some(&self.session.lost_transaction.as_ref()?.error)
     }
 
     pub fn is_usable(&self) -> bool {
@@ -112,24 +80,18 @@ impl Stream {
     }
 
     pub fn get_queued_begin(&self) -> Option<TransactionMode> {
-        match self.transaction {
-            Transaction::Queued(mode) => Some(mode),
-            _ => None,
-        }
+        self.queued_begin
     }
 
     pub fn queue_begin(&mut self, mode: TransactionMode) {
         if !self.is_in_transaction() {
-            self.transaction = Transaction::Queued(mode);
+            self.queued_begin = Some(mode);
         }
     }
 
     /// Returns the facts of the transaction that is open on the server.
     pub fn get_facts(&self) -> Option<TransactionFacts> {
-        match self.transaction {
-            Transaction::Open => self.session.get_facts(),
-            _ => None,
-        }
+        (self.session.get_facts()).filter(|_| self.get_abort_error().is_none())
     }
 
     /// Sends `payload`, which must start with the queued BEGIN if there is one. Returns the result
@@ -139,60 +101,36 @@ impl Stream {
         payload: Payload,
         effects: &Effects,
     ) -> Result<Vec<Result<RequestResult, WireError>>> {
-        if let Some(error) = self.get_abort_error() {
-            return Err(error.clone());
-        }
         let state = self.session.get_state().clone();
-        let request = self
-            .session
-            .prepare_request(payload, effects, state, None)?;
         // The statements after a script that leaves a transaction open must not autocommit either.
-        let aborts_on_failure =
-            self.is_in_transaction() || (effects.may_leave_transaction && effects.may_write);
-        let is_open = matches!(self.transaction, Transaction::Open);
-        if aborts_on_failure {
-            let cause = Failure::possibly_run(Error::new("CANCELLED", "a request was cancelled"));
-            self.transaction = Transaction::abort(false, &cause.into_error(effects));
-        }
-        if !is_open {
+        let opens_transaction =
+            self.queued_begin.is_some() || (effects.may_leave_transaction && effects.may_write);
+        let request =
+            (self.session).prepare_request(payload, effects, state, None, opens_transaction)?;
+        self.queued_begin = None;
+        if self.session.get_facts().is_none() {
             self.release_abandoned_transaction().await;
         }
-        let result = self.session.send_request(request, effects).await;
-        let reply = result.map_err(|failure| {
-            let error = failure.into_error(effects);
-            if aborts_on_failure {
-                self.transaction = Transaction::abort(false, &error);
-            }
-            error
-        })?;
-        self.transaction = match self.session.get_facts() {
-            Some(_) => Transaction::Open,
-            None => Transaction::None,
-        };
+        let reply = self.session.send_request(request, effects).await?;
+        self.abandoned_baton = None;
         Ok(reply.results)
     }
 
     /// Records that a statement has failed with `error`, which has rolled back the transaction
     /// that the application expects.
     pub fn record_abort(&mut self, error: &Error) {
-        self.transaction = Transaction::abort(matches!(self.transaction, Transaction::Open), error);
+        let is_stream_intact = self.get_facts().is_some();
+        self.session.lost_transaction = Some(LostTransaction::new(error, is_stream_intact));
     }
 
     /// Ends the transaction on the client. Returns its baton if a ROLLBACK can keep its stream.
     fn take_transaction_baton(&mut self) -> Option<String> {
-        let transaction = std::mem::replace(&mut self.transaction, Transaction::None);
+        self.queued_begin = None;
+        let lost_transaction = self.session.lost_transaction.take();
         let baton = self
             .abandoned_baton
             .insert(self.session.abandon_transaction()?);
-        let is_intact = matches!(
-            transaction,
-            Transaction::Open
-                | Transaction::Aborted {
-                    is_stream_intact: true,
-                    ..
-                }
-        );
-        is_intact.then(|| baton.clone())
+        (lost_transaction.is_none_or(|lost| lost.is_stream_intact)).then(|| baton.clone())
     }
 
     /// Releases the write lock of an earlier transaction, for which the next write would wait.
@@ -200,10 +138,15 @@ impl Stream {
         if let Some(task) = &mut self.background_rollback {
             let result = timeout(ROLLBACK_TIMEOUT, task).await;
             self.background_rollback = None;
-            self.finish_rollback(result.ok().and_then(|baton| baton.ok()?));
+            self.finish_rollback(result.ok().and_then(|outcome| outcome.ok()?));
         }
-        if let Some(baton) = self.abandoned_baton.take() {
-            close_stream(self.get_router(), &baton).await;
+        self.close_abandoned_stream().await;
+    }
+
+    async fn close_abandoned_stream(&mut self) {
+        if let Some(baton) = &self.abandoned_baton {
+            let baton = close_stream(self.get_router(), baton).await;
+            self.finish_rollback(baton.map(RollbackOutcome::StreamExpired));
         }
     }
 
@@ -211,11 +154,8 @@ impl Stream {
     pub async fn roll_back(&mut self) {
         if let Some(baton) = self.take_transaction_baton() {
             self.finish_rollback(send_rollback(self.get_router(), &baton).await);
-        } else if self.background_rollback.is_none()
-            && let Some(baton) = &self.abandoned_baton
-            && close_stream(self.get_router(), baton).await
-        {
-            self.abandoned_baton = None;
+        } else if self.background_rollback.is_none() {
+            self.close_abandoned_stream().await;
         }
     }
 
@@ -238,11 +178,13 @@ impl Stream {
         }
     }
 
-    fn finish_rollback(&mut self, baton: Option<String>) {
-        if let Some(baton) = baton {
-            self.session.resume(baton);
-            self.abandoned_baton = None;
+    fn finish_rollback(&mut self, outcome: Option<RollbackOutcome>) {
+        match outcome {
+            Some(RollbackOutcome::StreamIntact(baton)) => self.session.resume(baton),
+            Some(RollbackOutcome::StreamExpired(baton)) => self.session.restart(baton),
+            None => return,
         }
+        self.abandoned_baton = None;
     }
 
     /// Returns whether a server holds anything for this stream.
@@ -262,11 +204,15 @@ impl Stream {
     }
 }
 
-/// Returns the baton after the rollback, if that has succeeded.
-async fn send_rollback(router: &Router, baton: &str) -> Option<String> {
+/// Returns `None` if the transaction may still be open on its server.
+async fn send_rollback(router: &Router, baton: &str) -> Option<RollbackOutcome> {
     let stmt = pagefill_hrana::Stmt::new("ROLLBACK", Vec::new());
     let request = Request::pipeline(vec![StreamRequest::Execute { stmt }]).ok()?;
     let deadline = Instant::now() + router.config.timeout.min(ROLLBACK_TIMEOUT);
     let reply = router.send_request(&request, Some(baton), Safety::default(), deadline);
-    reply.await.ok().filter(|reply| reply.is_autocommit)?.baton
+    match reply.await {
+        Ok(reply) if reply.is_autocommit => reply.baton.map(RollbackOutcome::StreamIntact),
+        Ok(_) => None,
+        Err(failure) => failure.restart_baton.map(RollbackOutcome::StreamExpired),
+    }
 }

@@ -23,9 +23,10 @@ const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONFIG_COUNT: usize = 65_536;
 
 /// The errors that keep their code. Any other means that no server has run the request.
-const ERROR_STATUSES: [(&str, StatusCode); 15] = [
+const ERROR_STATUSES: [(&str, StatusCode); 16] = [
     ("INVALID_REQUEST", StatusCode::BAD_REQUEST),
     ("STREAM_EXPIRED", StatusCode::BAD_REQUEST),
+    ("TRANSACTION_ABORTED", StatusCode::BAD_REQUEST),
     ("CURSOR_FAILED", StatusCode::BAD_REQUEST),
     ("CLIENT_REFUSED", StatusCode::BAD_REQUEST),
     ("AUTH_JWT_REQUIRED", StatusCode::UNAUTHORIZED),

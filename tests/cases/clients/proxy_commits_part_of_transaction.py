@@ -17,7 +17,7 @@ from support.http_relay import HttpRelay
 from support.network import reject_connections
 from support.proxy import start_proxy
 
-CASES = [Case(bug=313, expected_failure="."), Case(bug=313, flags="--expired-token", expected_failure=".")]
+CASES = [Case(bug=313), Case(bug=313, flags="--expired-token")]
 
 
 def execute_statement(stream: Stream, sql: str) -> str:
