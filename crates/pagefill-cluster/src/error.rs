@@ -164,10 +164,6 @@ pub enum StartError {
     )]
     Version1Unresponsive { record_keys: Vec<String> },
     #[error(
-        "servers {node_ids:?} run a release without zones, and would take one rack for two; upgrade them before you add --zone"
-    )]
-    ZonesUnsupported { node_ids: BTreeSet<String> },
-    #[error(
         "this process had no bucket lease for {lapse:.0?} and may have missed a revocation; start it again"
     )]
     LeaseLapsed { lapse: Duration },

@@ -39,7 +39,6 @@ const MEMBER_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const FOREIGN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An earlier incarnation that is unresponsive for this long is taken for dead.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_ZONE_VERSION: u32 = 4;
 
 /// This server's record among the members.
 #[derive(new)]
@@ -168,19 +167,6 @@ impl Registration {
         })
     }
 
-    /// Fails if this server has a zone, and a running server cannot tell its rack from that.
-    async fn check_zone_support(&self, listing: &Listing) -> Result<(), StartError> {
-        let records = (listing.iter().map(|(_, record)| record)).filter(|record| {
-            self.process.options.zone.is_some() && record.versions.max < MIN_ZONE_VERSION
-        });
-        let servers = Vec::from_iter(records.map(|record| &record.identity));
-        let node_ids = self.peers.find_running_servers(&servers).await?;
-        match node_ids.is_empty() {
-            true => Ok(()),
-            false => Err(StartError::ZonesUnsupported { node_ids }),
-        }
-    }
-
     /// Deletes the records of stopped servers that have no version in common with this one, since
     /// they would hold the write version back. One that was only frozen registers again, and is refused.
     async fn remove_obsolete_records(&self, listing: &mut Listing) -> Result<(), StoreError> {
@@ -215,7 +201,6 @@ impl Registration {
         }
         self.remove_obsolete_records(&mut listing).await?;
         self.check_cluster_name(&listing).await?;
-        self.check_zone_support(&listing).await?;
         self.keys.check_peer_keys(&listing).await?;
         tokio::try_join!(biased; self.versions.join_write_version(), self.check_node_id(&listing))?;
         Ok(())

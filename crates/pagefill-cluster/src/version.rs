@@ -14,7 +14,7 @@ pub struct VersionRange {
 
 impl Default for VersionRange {
     fn default() -> Self {
-        Self { min: 3, max: 4 }
+        Self { min: 4, max: 4 }
     }
 }
 
@@ -48,7 +48,7 @@ pub enum VersionError {
         supported: VersionRange,
     },
     #[error(
-        "this release is too new for the cluster: the write version is {write_version}, and it supports versions {supported}; stop all servers of the earlier release, or first upgrade each to one that supports both {write_version} and {}",
+        "this release is too new for the cluster: the write version is {write_version}, and it supports versions {supported}; stop all servers of the earlier release, or first upgrade each to one that supports both {write_version} and {}; release 0fdca77 upgrades through 0059abb1",
         supported.min
     )]
     TooNew {

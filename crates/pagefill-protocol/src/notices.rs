@@ -20,7 +20,7 @@ pub struct CommitNotice {
     pub sequence: u64,
     /// A peer may confirm reads once this txid has been announced to it. `None` forbids that.
     pub min_txid: Option<Txid>,
-    /// A peer confirms no reads from this time on. Peer version 3 has no such field.
+    /// A peer confirms no reads from this time on. A peer message carries it separately.
     #[serde(skip)]
     pub expires_at_ms: Option<u64>,
 }

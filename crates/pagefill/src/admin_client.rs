@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use pagefill_cluster::{VersionRange, VersionStatus};
 use pagefill_format::TenantName;
 use pagefill_server::{Claims, KeyFile, Permission};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
+use tokio::sync::OnceCell;
 
 use crate::token::compute_expiry;
 
@@ -18,6 +20,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 /// For the upload or download of a database.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+/// The versions are read from the store, and some commands work without it.
+const VERSION_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An error response of the admin API.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +55,9 @@ pub struct AdminOptions {
 
     #[arg(skip)]
     http_client: OnceLock<reqwest::Client>,
+
+    #[arg(skip)]
+    version_check: OnceCell<()>,
 }
 
 impl AdminOptions {
@@ -124,6 +131,37 @@ impl AdminOptions {
     }
 
     async fn execute_with_timeout(
+        &self,
+        build_request: impl Fn() -> RequestBuilder,
+        timeout: Duration,
+    ) -> Result<Response> {
+        if build_request().build()?.method() != Method::GET {
+            (self.version_check.get_or_try_init(|| self.check_versions())).await?;
+        }
+        self.send_with_tokens(build_request, timeout).await
+    }
+
+    /// Fails if the cluster has a server of an unsupported release, which would ignore parts of a request.
+    async fn check_versions(&self) -> Result<()> {
+        let (client, url) = (self.get_http_client()?, self.build_url(&["versions"])?);
+        let read_status = async {
+            let request = self.send_with_tokens(|| client.get(url.clone()), VERSION_CHECK_TIMEOUT);
+            anyhow::Ok(request.await?.json::<VersionStatus>().await?)
+        };
+        // The request itself reports a server or a store that fails.
+        let Ok(VersionStatus { mut nodes, .. }) = read_status.await else {
+            return Ok(());
+        };
+        nodes.retain(|_, versions| versions.max < VersionRange::default().min);
+        ensure!(
+            nodes.is_empty(),
+            "servers {:?} run release 0fdca77 or an earlier one; upgrade them to 0059abb1 first, with that release's command line",
+            Vec::from_iter(nodes.keys())
+        );
+        Ok(())
+    }
+
+    async fn send_with_tokens(
         &self,
         build_request: impl Fn() -> RequestBuilder,
         timeout: Duration,

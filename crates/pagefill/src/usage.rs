@@ -151,7 +151,7 @@ fn format_statements(report: &StatementReport) -> String {
     };
     if !report.unreported_servers.is_empty() {
         let node_ids = report.unreported_servers.join(", ");
-        text += &format!(" These servers did not answer, or run an older release: {node_ids}.");
+        text += &format!(" These servers did not answer: {node_ids}.");
     }
     text
 }
@@ -202,7 +202,7 @@ impl UsageArgs {
         if let Some(statements) = &report.statements {
             text += &format!("\n\n{}", format_statements(statements));
         } else if self.tenant.is_some() {
-            text += " Statements are not shown: the token is read-only, or the server runs an older release.";
+            text += " Statements are not shown: the token is read-only.";
         }
         print_result(self.admin.json, json!(report), text)
     }

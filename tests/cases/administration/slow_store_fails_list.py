@@ -1,7 +1,7 @@
 """While each store request takes 2.2 s longer, every list of tenants fails, although the owner confirms its status.
 
 No server has a fault. Reads, writes and `GET tenants/TENANT` succeed. `--control` adds 0.6 s instead.
-`--mixed` lists through a server of 2c31e40 (`PAGEFILL_PREVIOUS_BINARY`), which shows the open tenant as `closed`.
+`--mixed` lists through a server of the previous release.
 """
 
 import os

@@ -60,7 +60,7 @@ def start_balancer(target: tuple[str, int], sends_reset: bool) -> None:
 def check_row_count(cluster: Cluster, is_control: bool) -> str:
     uses_proxy = "--proxy" in sys.argv
     cluster.start_store()
-    binary = BINARY if uses_proxy else os.environ["PAGEFILL_PREVIOUS_BINARY"]
+    binary = BINARY if uses_proxy else os.environ["PAGEFILL_0FDCA77_BINARY"]
     server = cluster.start_server("s1", *SERVER_FLAGS, binary=binary)
     cluster.call_admin("PUT", "tenants/app")
     cluster.execute_sql("app", "CREATE TABLE payments (reference)")

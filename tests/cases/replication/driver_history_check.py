@@ -55,8 +55,8 @@ EXPECTED_ERRORS = (
     "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "STREAM_EXPIRED", "TRANSACTION_", "SQLITE_BUSY",
     "SQLITE_IOERR", "SQLITE_FULL", "SQLITE_ABORT", "TRANSPORT", "HRANA_", "SERVER_ERROR", "CONNECTION",
 )  # fmt: skip
-# The documented errors of a stalled disk and of a cluster with servers of the previous release.
-EXPECTED_MESSAGES = ["has waited for a stalled file"] + ["KEYS_UNAVAILABLE", "changes() has no value"] * OPTIONS.upgrade
+# The documented error of a stalled disk.
+EXPECTED_MESSAGES = ["has waited for a stalled file"]
 STORE_FAULTS = [
     {"kind": "stall", "method": "PUT"}, {"kind": "down"}, {"kind": "lose_reply", "probability": 0.4},
     {"kind": "apply_late", "delay_ms": 2500, "probability": 0.4}, {"kind": "slow", "delay_ms": 700},

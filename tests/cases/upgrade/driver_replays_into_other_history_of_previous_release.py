@@ -21,7 +21,7 @@ CASES = [Case(bug=311, expected_failure="."), Case(bug=311, flags="--recreate", 
 
 def check_transaction(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--no-fsync", "--worker-threads", 2)
-    binary = BINARY if is_control else os.environ["PAGEFILL_PREVIOUS_BINARY"]
+    binary = BINARY if is_control else os.environ["PAGEFILL_0FDCA77_BINARY"]
     servers = [cluster.start_server(f"s{index}", *SMALL_SERVER_FLAGS, binary=binary) for index in (1, 2, 3)]
     wait_for_members(cluster, servers)
     create_tenant(cluster, "app")

@@ -1,4 +1,4 @@
-"""A migration that the previous release has begun is finished or undone after an upgrade of the command line.
+"""A migration that `0fdca77`, here the previous release, has begun is finished or undone after an upgrade of the command line.
 
 The previous release follows a replica and is killed, and its `cutover` then writes a marker without a token.
 Expected: the new follower ignores that marker, and creates the tenant after the `cutover` in its warning. With `--undo`,
@@ -21,7 +21,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         process = cluster.start_process("previous_cli", [previous_binary, *arguments])
         assert process.wait(60) == 0, read_log(cluster, "previous_cli")
 
-    previous_binary = os.environ["PAGEFILL_PREVIOUS_BINARY"]
+    previous_binary = os.environ["PAGEFILL_0FDCA77_BINARY"]
     cluster.start_store("--first-byte-ms", "1-2", "--no-fsync")
     cluster.start_servers(1, "--worker-threads", "2", "--wal-size", "8MiB")
     path, replica_path = cluster.directory / "acme.db", cluster.directory / "replica"

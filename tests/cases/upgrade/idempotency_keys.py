@@ -1,6 +1,6 @@
-"""A request with an `Idempotency-Key` must be applied once over HTTP, and never run where its key is ignored.
+"""A request with an `Idempotency-Key` must be applied once over HTTP, also across an upgrade.
 
-Expected: the previous release runs no keyed copy. After the upgrade, every copy gets the first response.
+Expected: every copy gets the first response, whichever release ran the first.
 """
 
 import http.client
@@ -50,14 +50,11 @@ def check_keys(cluster: Cluster, _is_control: bool) -> None:
     cluster.execute_sql("acme", "CREATE TABLE item (id)")
     servers = [cluster.start_server(f"s{index}") for index in range(4)]
     assert cluster.call_admin("GET", "tenants/acme")["owner"] == "old"
-    origin = f"time={time.time_ns() // 1_000_000}"
-    check_error(send_copy(old_server, "v3/keyed/pipeline", "a", attempt=f"first; {origin}"), 404, "NOT_FOUND")
-    check_error(send_copy(servers[0], "v3/keyed/pipeline", "a", attempt=f"first; {origin}"), 503, "KEYS_UNAVAILABLE")
-    check_error(send_copy(servers[0], "v3/pipeline", "a"), 503, "KEYS_UNAVAILABLE")
-    check_row_count(cluster, 0)
-
+    first_response = send_copy(servers[0], "v3/pipeline", "a")[:2]
     old_server.stop_process(signal.SIGTERM)
-    check_row_count(cluster, 0)
+    if (response := send_copy(servers[1], "v3/pipeline", "a")[:2]) != first_response or response[0] != 200:
+        raise BugFound(f"expected {first_response} after the upgrade, got {response}")
+    check_row_count(cluster, 1)
     owner, standby, _ = cluster.wait_for_group("acme")
     future_attempt = f"first; time={time.time_ns() // 1_000_000 + 60_000}"
     refusal = send_copy(owner, "v3/keyed/pipeline", "b", attempt=future_attempt)
@@ -82,7 +79,7 @@ def check_keys(cluster: Cluster, _is_control: bool) -> None:
         check_error(send_copy(standby, "v3/keyed/pipeline", "e", attempt=f"{kind}; {origin}"), 409, "NOT_APPLIED")
     for path, key, attempt in (("v3/cursor", "f", None), ("v3/pipeline", "", None), ("v3/pipeline", "f", "first")):
         check_error(send_copy(standby, path, key, attempt=attempt), 400, "INVALID_REQUEST")
-    check_row_count(cluster, 2)
+    check_row_count(cluster, 3)
 
 
 run_case(check_keys)

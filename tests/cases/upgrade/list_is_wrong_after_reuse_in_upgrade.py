@@ -1,7 +1,7 @@
-"""During the upgrade from `0fdca77`, the list of tenants on upgraded servers omits or invents a tenant.
+"""During an upgrade, the list of tenants on upgraded servers omits or invents a tenant.
 
-Trigger: an upgraded owner deletes a tenant, and a server of `0fdca77` creates the name again at once. `migrate` then
-skips that tenant with status 0. With `--purged`, an upgraded server reuses a name and `0fdca77` deletes and purges it,
+Trigger: an upgraded owner deletes a tenant, and an old server creates the name again at once. `migrate` then
+skips that tenant with status 0. With `--purged`, an upgraded server reuses a name and an old one deletes and purges it,
 so that `migrate` fails on it after the upgrade. `--control` runs this release on both servers.
 """
 
@@ -13,7 +13,7 @@ import time
 from harness import BINARY, BugFound, Case, Cluster, Server, run_case
 from support.cluster import SMALL_SERVER_FLAGS, wait_for_members
 
-CASES = [Case(bug=312, expected_failure="."), Case(bug=312, flags="--purged", expected_failure=".")]
+CASES = [Case(bug=312), Case(bug=312, flags="--purged")]
 
 NAMES = [f"app{index}" for index in range(24)]
 

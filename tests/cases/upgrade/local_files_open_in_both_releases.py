@@ -26,7 +26,7 @@ def check_local_files(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--no-fsync")
     servers = [cluster.start_server(node_id, *SERVER_FLAGS, binary=PREVIOUS_BINARY) for node_id in NODE_IDS]
     wait_for_members(cluster, servers)
-    wait_until(lambda: cluster.call_admin("GET", "versions")["write_version"] == 3, "write version 3")
+    wait_until(lambda: cluster.call_admin("GET", "versions")["write_version"] == 4, "write version 4")
     cluster.call_admin("PUT", "tenants/app")
     row_count = 20_000
     cluster.execute_sql("app", "CREATE TABLE t (body)", INSERT.format(row_count))

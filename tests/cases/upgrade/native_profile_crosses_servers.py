@@ -1,6 +1,6 @@
-"""The header `x-pagefill-client` must reach the tenant's owner, and do no harm while that runs the previous release.
+"""The header `x-pagefill-client` must reach the tenant's owner, whichever release it runs.
 
-Expected: an old owner serves a native client as any other. After the upgrade, every server gives it SQLite's behavior.
+Expected: before and after the upgrade, every server gives a native client SQLite's behavior.
 """
 
 import json
@@ -15,7 +15,6 @@ CASES = [Case()]
 
 PREVIOUS_BINARY = os.environ["PAGEFILL_PREVIOUS_BINARY"]
 STATEMENTS = ("DELETE FROM item WHERE 0", "SELECT 9e999", "SELECT CAST(x'ff' AS TEXT)", "SELECT last_insert_rowid()")
-OLD_RESULTS = [[], "VALUE_NOT_REPRESENTABLE", ["\ufffd"], ["0"]]
 NATIVE_RESULTS = [[], ["Infinity"], ["/w"], ["0"]]
 
 
@@ -45,7 +44,7 @@ def check_upgrade(cluster: Cluster, _is_control: bool) -> None:
     servers = [cluster.start_server(f"s{index}") for index in range(3)]
     assert cluster.call_admin("GET", "tenants/acme")["owner"] == "old"
     for server in servers:
-        check_results(server, STATEMENTS, OLD_RESULTS)
+        check_results(server, STATEMENTS, NATIVE_RESULTS)
     old_server.stop_process(signal.SIGTERM)
     for server in servers:
         check_results(server, STATEMENTS, NATIVE_RESULTS)

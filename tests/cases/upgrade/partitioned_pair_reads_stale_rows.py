@@ -1,6 +1,6 @@
-"""Two members that reach only each other answer a read without the third member's write, beside `0fdca77`.
+"""Two members that reach only each other answer a read without the third member's write, in an upgrade.
 
-`PAGEFILL_PREVIOUS_BINARY` names a build of that commit. The flag gives the release of the isolated server, and then
+`PAGEFILL_PREVIOUS_BINARY` names a build of the previous release. The flag gives the release of the isolated server, and then
 those of the pair. The pair's listings stall, so only its leases stop it.
 """
 

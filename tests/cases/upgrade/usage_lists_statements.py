@@ -1,7 +1,4 @@
-"""Servers of the previous release count no statements.
-
-Expected: `usage TENANT` works through either release and says what is missing, and lists them after the upgrade.
-"""
+"""`usage TENANT` lists the tenant's statements through either release, during and after an upgrade."""
 
 import os
 import signal
@@ -26,8 +23,8 @@ def check_upgrade(cluster: Cluster, _is_control: bool) -> None:
     cluster.call_admin("PUT", "tenants/acme")
     cluster.execute_sql("acme", "CREATE TABLE item (id)")
     servers = [cluster.start_server(f"s{index}") for index in range(3)]
-    check_report(cluster, old_server, "the server runs an older release")
-    check_report(cluster, servers[0], "run an older release: old.")
+    for server in (old_server, servers[0]):
+        check_report(cluster, server, "INSERT INTO item VALUES (?)")
     old_server.stop_process(signal.SIGTERM)
     for server in servers:
         check_report(cluster, server, "INSERT INTO item VALUES (?)")

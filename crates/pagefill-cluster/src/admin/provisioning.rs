@@ -15,8 +15,6 @@ use tokio::time::timeout;
 
 use crate::{admin::tenants::TenantCommands, error::RequestError, message::Operation};
 
-/// The first write version whose servers all know `Operation::Ship`.
-const SHIP_WRITE_VERSION: u32 = 4;
 /// After this, the caller sends its request through the bucket.
 const SHIP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -24,8 +22,7 @@ impl OwnerLink for TenantCommands {
     fn ship_commits<'a>(&'a self, tenant: &'a TenantName) -> BoxFuture<'a, bool> {
         Box::pin(async move {
             let shipping = timeout(SHIP_TIMEOUT, self.run_operation(tenant, Operation::Ship));
-            self.versions.get_write_version() >= SHIP_WRITE_VERSION
-                && matches!(shipping.await, Ok(Ok(())))
+            matches!(shipping.await, Ok(Ok(())))
         })
     }
 }
@@ -44,7 +41,7 @@ impl TenantCommands {
         seed: Option<&(TenantName, RestoreTarget)>,
         settings: InitialSettings,
     ) -> Result<BackupReport, RequestError> {
-        self.check_initial_settings(settings).await?;
+        self.check_initial_settings(settings)?;
         let store = &self.process.store;
         Ok(self.spawn_cleanup(match seed {
             Some((source, target)) => {

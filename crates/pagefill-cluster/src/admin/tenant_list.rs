@@ -43,18 +43,8 @@ impl StatusReports {
         members: &[NodeIdentity],
         range: &NameRange,
     ) -> Vec<TenantStatus> {
-        let request_list = async |member| {
-            let request = Request::ListOwnedRange(range.clone());
-            match self.peers.call_live(member, request).await {
-                // A server of version 3 lacks that request.
-                Ok(Reply::Failed(_)) => {
-                    self.peers
-                        .call_live(member, Request::ListOwnedTenants)
-                        .await
-                }
-                reply => reply,
-            }
-        };
+        let request_list =
+            |member| (self.peers).call_live(member, Request::ListOwnedRange(range.clone()));
         let mut reports = Vec::new();
         for reply in join_all(members.iter().map(request_list)).await {
             if let Ok(Reply::Tenants(statuses)) = reply {

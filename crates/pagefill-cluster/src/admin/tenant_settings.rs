@@ -20,8 +20,6 @@ use crate::{
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The first write version whose manifests may hold `standby_cache_percent`, `cpu_quota` and `statement_timeout`.
-const SETTINGS_WRITE_VERSION: u32 = 4;
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
     if size_quota_bytes == Some(0) {
@@ -33,46 +31,8 @@ fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
 }
 
 impl TenantCommands {
-    async fn check_standby_cache_percent(
-        &self,
-        percent: StandbyCachePercent,
-    ) -> Result<(), RequestError> {
-        self.check_write_version(
-            "standby_cache_percent",
-            percent != StandbyCachePercent::DEFAULT,
-        )
-        .await
-    }
-
-    async fn check_write_version(&self, setting: &str, is_set: bool) -> Result<(), RequestError> {
-        if is_set && self.versions.get_write_version() < SETTINGS_WRITE_VERSION {
-            // A new or newly upgraded cluster would raise it only at its next listing.
-            let listing = self.registry.read_records().await;
-            let listing = listing.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
-            let result = self.versions.raise_write_version(&listing).await;
-            result.map_err(|error| ErrorKind::Unavailable.with_message(error))?;
-        }
-        let write_version = self.versions.get_write_version();
-        if is_set && write_version < SETTINGS_WRITE_VERSION {
-            return Err(ErrorKind::Unavailable.with_message(format!(
-                "{setting} needs write version {SETTINGS_WRITE_VERSION}, and the cluster has {write_version}; upgrade every server, and repeat the request"
-            )));
-        }
-        Ok(())
-    }
-
-    pub async fn check_initial_settings(
-        &self,
-        settings: InitialSettings,
-    ) -> Result<(), RequestError> {
-        check_size_quota(settings.size_quota_bytes)?;
-        self.check_standby_cache_percent(settings.standby_cache_percent)
-            .await?;
-        self.check_write_version("cpu_quota", settings.cpu_quota.is_some())
-            .await?;
-        self.check_write_version("statement_timeout", settings.statement_timeout.is_some())
-            .await?;
-        Ok(())
+    pub fn check_initial_settings(&self, settings: InitialSettings) -> Result<(), RequestError> {
+        check_size_quota(settings.size_quota_bytes)
     }
 
     /// Returns once every server that may answer for the tenant has read the manifest, or has been
@@ -177,8 +137,6 @@ impl TenantCommands {
         tenant: &TenantName,
         cpu_quota: Option<CpuQuota>,
     ) -> Result<(), RequestError> {
-        self.check_write_version("cpu_quota", cpu_quota.is_some())
-            .await?;
         (TenantBucket::new(&self.process.store, tenant).set_cpu_quota(cpu_quota)).await?;
         self.announce_manifest(tenant, "the CPU quota", false).await
     }
@@ -189,8 +147,6 @@ impl TenantCommands {
         tenant: &TenantName,
         timeout: Option<StatementTimeout>,
     ) -> Result<(), RequestError> {
-        self.check_write_version("statement_timeout", timeout.is_some())
-            .await?;
         (TenantBucket::new(&self.process.store, tenant).set_statement_timeout(timeout)).await?;
         self.announce_manifest(tenant, "statement_timeout", false)
             .await
@@ -202,7 +158,6 @@ impl TenantCommands {
         tenant: &TenantName,
         percent: StandbyCachePercent,
     ) -> Result<(), RequestError> {
-        self.check_standby_cache_percent(percent).await?;
         (TenantBucket::new(&self.process.store, tenant).set_standby_cache_percent(percent)).await?;
         self.announce_manifest(tenant, "standby_cache_percent", false)
             .await

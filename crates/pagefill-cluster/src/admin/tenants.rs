@@ -15,7 +15,7 @@ use pagefill_storage::{
 
 use crate::{
     error::{ErrorKind, RequestError},
-    membership::{registry::Registry, version::WriteVersion},
+    membership::registry::Registry,
     message::{Attempt, Operation, Reply, TenantRequest, status::Restoration},
     peers::Peers,
     process::Process,
@@ -27,7 +27,6 @@ use crate::{
 pub struct TenantCommands {
     pub(super) process: Arc<Process>,
     pub(super) registry: Arc<Registry>,
-    pub(super) versions: Arc<WriteVersion>,
     pub(super) peers: Arc<Peers>,
     pub(super) router: Arc<Router>,
     #[new(default)]

@@ -50,7 +50,7 @@ fn take_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
 pub(crate) struct MemberRecord {
     pub identity: NodeIdentity,
     pub versions: VersionRange,
-    /// It follows the first checksum, with one of its own. Servers of version 3 have none.
+    /// It follows the first checksum, with one of its own. The record of an earlier release has none.
     #[serde(skip)]
     pub cluster_name: Option<String>,
     /// The base URL for clients. It follows `cluster_name` in the same way.

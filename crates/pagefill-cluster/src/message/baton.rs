@@ -13,8 +13,7 @@ use crate::{
 /// A stream's transaction when its baton was issued. The order of the variants is their encoding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionState {
-    /// The stream may also have pragmas, temporary objects or stored SQL. `0fdca77` gives every
-    /// transaction this state, and reads `Open` as this.
+    /// The stream may also have pragmas, temporary objects or stored SQL.
     OpenWithConnectionState,
     #[default]
     Autocommit,
@@ -116,7 +115,7 @@ mod tests {
     }
 
     #[test]
-    fn transaction_state_extends_the_autocommit_flag_of_0fdca77() {
+    fn transaction_state_keeps_its_encoding() {
         use TransactionState::{Autocommit, Open, OpenWithConnectionState};
         for (transaction, last_byte) in [(OpenWithConnectionState, 0), (Autocommit, 1), (Open, 2)] {
             let baton = Baton {

@@ -17,7 +17,6 @@ use crate::{
     message::{
         Reply,
         status::TenantStatus,
-        version3,
         wire::{LeaseTerm, Message, Response, encode_message},
     },
     version::VersionRange,
@@ -84,7 +83,7 @@ impl FieldList {
         (field.map(|(_, bytes)| postcard::from_bytes(bytes))).transpose()
     }
 
-    /// Adds the fields of each `TenantStatus` in `response` that version 3 lacks.
+    /// Adds the fields of each `TenantStatus` in `response` that its own encoding lacks.
     fn with_status_fields(self, response: &Response) -> Self {
         fn list_values<T>(
             statuses: &[TenantStatus],
@@ -137,9 +136,6 @@ impl FieldList {
 }
 
 pub(crate) fn encode_request(header: Header, message: &Message, fields: &MessageFields) -> Bytes {
-    if header.version == version3::VERSION {
-        return version3::encode_request(header, message, fields);
-    }
     let grant = message.get_grant();
     let client_timeout = grant.and_then(|grant| Some(grant.deadline? - Instant::now()));
     let list = FieldList::default()
@@ -151,13 +147,7 @@ pub(crate) fn encode_request(header: Header, message: &Message, fields: &Message
 }
 
 /// `body` follows the header.
-pub(crate) fn decode_request(
-    version: u32,
-    body: &[u8],
-) -> postcard::Result<(Message, MessageFields)> {
-    if version == version3::VERSION {
-        return version3::decode_request(body);
-    }
+pub(crate) fn decode_request(body: &[u8]) -> postcard::Result<(Message, MessageFields)> {
     let (mut message, list): (Message, FieldList) = postcard::from_bytes(body)?;
     if let Some(grant) = message.get_grant_mut() {
         grant.key_id = list.decode_field(tag::TOKEN_KEY_ID)?;
@@ -172,17 +162,10 @@ pub(crate) fn decode_request(
 }
 
 /// `lease_clock` is the present reading of this server's `LeaseClock`.
-pub(crate) fn encode_response(
-    version: u32,
-    result: Result<Response, Rejection>,
-    lease_clock: Duration,
-) -> Bytes {
+pub(crate) fn encode_response(result: Result<Response, Rejection>, lease_clock: Duration) -> Bytes {
     let Ok(mut response) = result else {
         return encode_message(&result);
     };
-    if version == version3::VERSION {
-        return version3::encode_response(response, lease_clock);
-    }
     let cause = response.get_error_mut().and_then(|error| error.cause);
     let retry_after = response.get_error_mut().and_then(|error| error.retry_after);
     let list = FieldList::default()
@@ -195,29 +178,22 @@ pub(crate) fn encode_response(
 
 /// Also returns the reading of the peer's `LeaseClock`, which a rejection lacks.
 pub(crate) fn decode_response(
-    version: u32,
     bytes: &[u8],
 ) -> postcard::Result<(Result<Response, Rejection>, Option<Duration>)> {
     let (result, trailer) = postcard::take_from_bytes(bytes)?;
     let Ok(mut response) = result else {
         return Ok((result, None));
     };
-    let lease_clock = if version == version3::VERSION {
-        version3::convert_response(&mut response);
-        postcard::from_bytes(trailer).ok()
-    } else {
-        let list: FieldList = postcard::from_bytes(trailer)?;
-        if let Some(error) = response.get_error_mut() {
-            // A later release may have more causes. Its kind and message stand without one.
-            error.cause = list.decode_field(tag::ERROR_CAUSE).unwrap_or_default();
-            error.retry_after = list.decode_field(tag::RETRY_AFTER)?;
-        }
-        if let Response::Reply(Reply::Tenants(statuses)) = &mut response {
-            list.decode_status_fields(statuses)?;
-        }
-        list.decode_field(tag::LEASE_CLOCK)?
-    };
-    Ok((Ok(response), lease_clock))
+    let list: FieldList = postcard::from_bytes(trailer)?;
+    if let Some(error) = response.get_error_mut() {
+        // A later release may have more causes. Its kind and message stand without one.
+        error.cause = list.decode_field(tag::ERROR_CAUSE).unwrap_or_default();
+        error.retry_after = list.decode_field(tag::RETRY_AFTER)?;
+    }
+    if let Response::Reply(Reply::Tenants(statuses)) = &mut response {
+        list.decode_status_fields(statuses)?;
+    }
+    Ok((Ok(response), list.decode_field(tag::LEASE_CLOCK)?))
 }
 
 #[cfg(test)]
@@ -229,14 +205,14 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn decode_error(version: u32, bytes: &[u8]) -> RequestError {
-        let (result, lease_clock) = decode_response(version, bytes).unwrap();
+    fn decode_error(bytes: &[u8]) -> RequestError {
+        let (result, lease_clock) = decode_response(bytes).unwrap();
         assert_eq!(lease_clock, Some(SECOND));
         result.unwrap().get_error_mut().unwrap().clone()
     }
 
     #[test]
-    fn only_version_4_carries_the_timeout() {
+    fn request_carries_its_lease_and_timeout() {
         let fields = MessageFields {
             lease_term: Some(LeaseTerm {
                 request_id: RequestId::generate(),
@@ -245,57 +221,42 @@ mod tests {
             }),
             timeout: Some(SECOND),
         };
-        for (version, expected) in [(3, None), (4, Some(SECOND))] {
-            let header = Header {
-                receiver_incarnation: 1,
-                sender_incarnation: 2,
-                version,
-            };
-            let bytes = encode_request(header, &Message::RenewLease, &fields);
-            let (_, body) = postcard::take_from_bytes::<Header>(&bytes).unwrap();
-            let (_, actual) = decode_request(version, body).unwrap();
-            assert_eq!(actual.lease_term.unwrap().deadline, 2 * SECOND);
-            assert_eq!(actual.timeout, expected);
-        }
+        let header = Header {
+            receiver_incarnation: 1,
+            sender_incarnation: 2,
+            version: 4,
+        };
+        let bytes = encode_request(header, &Message::RenewLease, &fields);
+        let (_, body) = postcard::take_from_bytes::<Header>(&bytes).unwrap();
+        let (_, actual) = decode_request(body).unwrap();
+        assert_eq!(actual.lease_term.unwrap().deadline, 2 * SECOND);
+        assert_eq!(actual.timeout, Some(SECOND));
     }
 
     #[test]
     fn fields_and_causes_of_a_later_release_are_skipped() {
         let create_list = || FieldList::default().with_field(1000, Some("unknown"));
         let list = create_list().with_field(tag::TIMEOUT, Some(SECOND));
-        let (_, fields) = decode_request(4, &encode_message(&(Message::Ping, list))).unwrap();
+        let (_, fields) = decode_request(&encode_message(&(Message::Ping, list))).unwrap();
         assert_eq!(fields.timeout, Some(SECOND));
 
         let response = Response::from_error(ErrorKind::Overloaded.with_message("full"));
         let list = create_list()
             .with_field(tag::ERROR_CAUSE, Some(1000u32))
             .with_field(tag::LEASE_CLOCK, Some(SECOND));
-        let error = decode_error(4, &encode_message(&(Ok::<_, Rejection>(response), list)));
+        let error = decode_error(&encode_message(&(Ok::<_, Rejection>(response), list)));
         assert_eq!((error.kind, error.cause), (ErrorKind::Overloaded, None));
     }
 
     #[test]
     fn cause_survives_whatever_the_message() {
-        for version in [3, 4] {
-            for cause in [None, Some(ErrorCause::ResponseLost)] {
-                let error = RequestError {
-                    cause,
-                    ..ErrorKind::OutcomeUnknown.with_message("any")
-                };
-                let bytes = encode_response(version, Ok(Response::from_error(error)), SECOND);
-                assert_eq!(decode_error(version, &bytes).cause, cause, "{version}");
-            }
+        for cause in [None, Some(ErrorCause::ResponseLost)] {
+            let error = RequestError {
+                cause,
+                ..ErrorKind::OutcomeUnknown.with_message("any")
+            };
+            let bytes = encode_response(Ok(Response::from_error(error)), SECOND);
+            assert_eq!(decode_error(&bytes).cause, cause);
         }
-    }
-
-    #[test]
-    fn lost_response_has_the_encoding_of_0fdca77_in_version_3() {
-        let expected = b"\0\x02\x02\x06\x30the write was applied, but its response was lost\x01\0";
-        let error = decode_error(3, expected);
-        assert_eq!(error.cause, Some(ErrorCause::ResponseLost));
-        assert_eq!(
-            encode_response(3, Ok(Response::from_error(error)), SECOND),
-            &expected[..]
-        );
     }
 }

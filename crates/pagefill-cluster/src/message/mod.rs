@@ -7,7 +7,6 @@ pub(crate) mod grant;
 pub(crate) mod idempotency;
 pub(crate) mod route;
 pub(crate) mod status;
-mod version3;
 pub(crate) mod wire;
 pub(crate) mod workload;
 
@@ -48,9 +47,8 @@ pub enum Operation {
     PauseFill,
     ResumeFill,
     SetDurability(Durability),
-    /// Only brings every acknowledged commit to the bucket. Version 3 lacks it.
+    /// Only brings every acknowledged commit to the bucket.
     Ship,
-    /// Version 3 lacks it too.
     CancelSchemaChange,
 }
 
@@ -207,8 +205,8 @@ pub(crate) enum Request {
     ListRoutes,
     /// Asks whether the store promptly answers a GET of the receiver.
     ProbeRead,
-    /// Only `0fdca77` sends this, and it is refused.
-    RelayListOwnedTenants(NodeIdentity),
+    /// No server sends it. It keeps the index of the next variant.
+    Unused,
     /// Like `ListOwnedTenants`, for a range of names.
     ListOwnedRange(NameRange),
 }

@@ -72,7 +72,7 @@ pub struct TenantStatus {
     pub fill_error: Option<String>,
     /// Disk space that the standby uses.
     pub standby_bytes: u64,
-    // A peer message has this and the next two as tagged fields, which version 3 lacks.
+    // A peer message has this and the next two as tagged fields.
     #[serde(
         default,
         serialize_with = "serialize_in_json",

@@ -53,9 +53,9 @@ pub(crate) enum Message {
     },
     /// `Response::Done` says that the receiver is fast and has room for a slow server's tenants.
     CheckSpeed(Slowness),
-    /// The requests of one member for several tenants. Version 3 lacks it.
+    /// The requests of one member for several tenants.
     GroupBatch(MemberId, Vec<(TenantName, GroupRequest)>),
-    /// `Response::Done` says that the receiver has no statement of this tenant. Version 3 lacks it.
+    /// `Response::Done` says that the receiver has no statement of this tenant.
     ReportStatements(TenantName),
 }
 

@@ -48,8 +48,8 @@ fn check_sql_size(
     }
 }
 
-/// What peer protocol version 3 has no field for. Unless it is the default, it is the first member of the
-/// first request's JSON object, where a server that predates it ignores it.
+/// What a `Pipeline`'s encoding has no field for. Unless it is the default, it is the first member of the
+/// first request's JSON object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PipelineExtension {
     pub profile: ClientProfile,

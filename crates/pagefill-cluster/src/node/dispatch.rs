@@ -61,7 +61,7 @@ impl Node {
             Request::ListOwnedRange(range) => {
                 return Ok(Reply::Tenants(self.status.list_owned_tenants(range).await));
             }
-            Request::RelayListOwnedTenants(_) => return Ok(Reply::Refused),
+            Request::Unused => return Ok(Reply::Refused),
             Request::Tenant(tenant, request) => {
                 let handler = match *request {
                     TenantRequest::Read {

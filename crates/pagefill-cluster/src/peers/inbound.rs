@@ -89,7 +89,7 @@ impl Peers {
         let result = self
             .receive_message(header, body, arrival_index, arrived_at)
             .await;
-        encode_response(header.version, result, self.leases.read_time())
+        encode_response(result, self.leases.read_time())
     }
 
     async fn receive_message(
@@ -105,7 +105,7 @@ impl Peers {
         if !self.process.options.versions.contains(header.version) {
             return Err(Rejection::UnsupportedVersion(self.process.options.versions));
         }
-        let (message, fields) = match decode_request(header.version, body) {
+        let (message, fields) = match decode_request(body) {
             Ok(parts) => parts,
             Err(error) => return Ok(report_malformed_message(error)),
         };

@@ -78,11 +78,6 @@ impl Peers {
         lower_version.unwrap_or(self.process.options.versions.max)
     }
 
-    /// Returns whether `peer` supports `version`, as far as it is known.
-    pub fn has_version(&self, peer: &NodeIdentity, version: u32) -> bool {
-        self.get_version(peer) >= version
-    }
-
     /// Sends `message` to another server, in the highest version that both support.
     pub async fn exchange(
         &self,
@@ -121,8 +116,7 @@ impl Peers {
                 });
             }
             let bytes = result?;
-            let (result, lease_clock) =
-                decode_response(header.version, &bytes).map_err(|_| CallError::Lost)?;
+            let (result, lease_clock) = decode_response(&bytes).map_err(|_| CallError::Lost)?;
             match result {
                 Ok(_) if let Some(time) = lease_clock => {
                     self.leases.record_peer_time(peer.incarnation, time)

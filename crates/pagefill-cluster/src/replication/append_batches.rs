@@ -31,7 +31,6 @@ use crate::{
     replication::{Replication, group::GroupDriver},
 };
 
-const FIRST_VERSION_WITH_BATCHES: u32 = 4;
 const MAX_IN_FLIGHT_COUNT: usize = 2;
 /// A batch waits for an earlier one for this long or half a round trip, as the peer's disk may have stalled.
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(1);
@@ -131,8 +130,7 @@ impl AppendBatches {
 impl Replication {
     /// Sends `call` to `member`, and later passes the reply to its driver.
     pub(super) fn start_call(self: &Arc<Self>, member: &NodeIdentity, call: MemberCall) {
-        let can_batch = self.peers.has_version(member, FIRST_VERSION_WITH_BATCHES);
-        let Some(needs_sync) = call.classify_append().filter(|_| can_batch) else {
+        let Some(needs_sync) = call.classify_append() else {
             let (replication, member) = (self.clone(), member.clone());
             let MemberCall {
                 driver,
@@ -168,10 +166,6 @@ impl Replication {
             self.peers.start_ping(&member, FAILURE_TIMEOUT / 4);
         } else if !needs_sync {
             batches.record_round_trip(sent_at.elapsed());
-        }
-        // The first message to a server of an earlier release reveals its version.
-        if !self.peers.has_version(&member, FIRST_VERSION_WITH_BATCHES) {
-            return (calls.into_iter()).for_each(|call| self.start_call(&member, call));
         }
         let mut replies = replies.into_iter().flatten();
         for MemberCall { driver, token, .. } in calls {

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    error::{ErrorCause, ErrorKind, RequestError},
+    error::{ErrorKind, RequestError},
     message::TenantRequest,
     peers::Peers,
     replication::{
@@ -65,13 +65,7 @@ async fn deliver_notice(
         Some(time_ms) => TenantRequest::ExpiringCommitNotice(notice, time_ms),
         None => TenantRequest::CommitNotice(notice),
     };
-    let send_request = || async {
-        match (peers.call_live(peer, request.clone().address(&replica.tenant))).await {
-            // A peer of version 3 confirms no reads until a notice without an expiry.
-            Err(error) if error.cause == Some(ErrorCause::UnknownRequest) => Ok(()),
-            result => result.map(drop),
-        }
-    };
+    let send_request = || peers.call_live(peer, request.clone().address(&replica.tenant));
     RETRY_POLICY.retry(send_request).await;
 }
 

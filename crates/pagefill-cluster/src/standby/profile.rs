@@ -188,13 +188,12 @@ async fn send_profile(
     record_sent_bytes(contents.len());
     let request = TenantRequest::AdoptProfile(contents.clone()).address(&replica.tenant);
     let send = async {
-        peers.has_version(&standby, 4)
-            && matches!(
-                peers
-                    .call_with_timeout(&standby, request, SEND_TIMEOUT)
-                    .await,
-                None | Some(Reply::Refused)
-            )
+        matches!(
+            peers
+                .call_with_timeout(&standby, request, SEND_TIMEOUT)
+                .await,
+            None | Some(Reply::Refused)
+        )
     };
     tokio::join!(biased; send, replica.volume.write_profile_file(contents)).0
 }

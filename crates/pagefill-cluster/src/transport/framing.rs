@@ -17,8 +17,6 @@ const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 8;
 /// Set in each frame of a message but the last.
 pub(super) const MORE_FRAGMENTS_FLAG: u64 = 1 << 63;
-/// Set in the id of every call, since `0fdca77` splits no reply without it.
-pub(super) const ACCEPTS_FRAGMENTS_FLAG: u64 = 1 << 62;
 /// The sender has given up the call. The receiver discards what it holds of the request and the reply.
 pub(super) const ABORT_FLAG: u64 = 1 << 61;
 /// A frame with this header asks the client to send its further calls on a new connection.
@@ -26,14 +24,6 @@ pub(super) const GO_AWAY_HEADER: u64 = 0;
 
 /// A header and a payload.
 pub(super) type Frame = (u64, Bytes);
-
-/// Which frames the peer understands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Framing {
-    /// That of `0fdca77`: only replies are split, and nothing is aborted.
-    Version2,
-    Version3,
-}
 
 pub(super) enum Incoming {
     Message(u64, Bytes),
@@ -97,18 +87,13 @@ async fn write_frames(
 pub(super) async fn exchange_frames(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     queue: &SendQueue,
-    splits_messages: bool,
     mut receive: impl FnMut(Incoming),
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(stream);
-    let max_frame_bytes = match splits_messages {
-        true => FRAGMENT_BYTES,
-        false => usize::MAX,
-    };
     let send_frames = async {
         loop {
             poll_fn(|context| queue.poll_ready(context)).await;
-            write_frames(&mut writer, queue.take_frames(max_frame_bytes)).await?;
+            write_frames(&mut writer, queue.take_frames()).await?;
         }
     };
     let receive_frames = async {

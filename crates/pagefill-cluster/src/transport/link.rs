@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::transport::{
     CallError,
-    framing::{ABORT_FLAG, ACCEPTS_FRAGMENTS_FLAG, Framing, Incoming, exchange_frames},
+    framing::{ABORT_FLAG, Incoming, exchange_frames},
     send_queue::SendQueue,
 };
 
@@ -66,7 +66,7 @@ impl Link {
         let call_id = {
             let mut calls = self.calls.lock();
             calls.started_count += 1;
-            let call_id = ACCEPTS_FRAGMENTS_FLAG + calls.started_count;
+            let call_id = calls.started_count;
             if calls.is_closed || self.requests.push_message(call_id, message).is_err() {
                 return Err(CallError::NotSent);
             }
@@ -100,23 +100,21 @@ impl Link {
     pub async fn exchange_calls(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        framing: Framing,
     ) -> io::Result<()> {
         let take_sender = |call_id| self.calls.lock().reply_senders.remove(&call_id);
         let is_awaited = |call_id| self.calls.lock().reply_senders.contains_key(&call_id);
-        let is_version3 = framing == Framing::Version3;
         let receive = |incoming| match incoming {
             Incoming::Message(call_id, reply) => {
                 _ = take_sender(call_id).map(|sender| sender.send(reply))
             }
-            Incoming::Fragment(call_id) if is_version3 && !is_awaited(call_id) => {
+            Incoming::Fragment(call_id) if !is_awaited(call_id) => {
                 self.requests.push_signal(call_id | ABORT_FLAG)
             }
             Incoming::Fragment(_) => {}
             Incoming::Abort(call_id) => drop(take_sender(call_id)),
             Incoming::GoAway => self.draining.cancel(),
         };
-        exchange_frames(stream, &self.requests, is_version3, receive).await
+        exchange_frames(stream, &self.requests, receive).await
     }
 }
 
@@ -137,11 +135,11 @@ mod tests {
         let (link, replies, (client, server)) =
             (Link::default(), SendQueue::default(), duplex(1024));
         let mut call = Box::pin(link.call(create_large_message()));
-        let mut send = Box::pin(link.exchange_calls(client, Framing::Version3));
+        let mut send = Box::pin(link.exchange_calls(client));
         assert!(poll!(&mut call).is_pending() && poll!(&mut send).is_pending());
         drop(call);
         let mut frame_names = Vec::new();
-        let serve = exchange_frames(server, &replies, true, |incoming| {
+        let serve = exchange_frames(server, &replies, |incoming| {
             frame_names.push(match incoming {
                 Incoming::Message(call_id, message) => {
                     replies.push_message(call_id, message).unwrap();
@@ -163,15 +161,15 @@ mod tests {
     async fn large_reply_to_a_dropped_call_is_aborted() {
         let (link, replies, (client, server)) =
             (Link::default(), SendQueue::default(), duplex(1024));
-        let call_id = ACCEPTS_FRAGMENTS_FLAG + 1;
+        let call_id = 1;
         (replies.push_message(call_id, create_large_message())).unwrap();
         let (sender, mut removals) = tokio::sync::mpsc::unbounded_channel();
-        let serve = exchange_frames(server, &replies, true, |incoming| {
+        let serve = exchange_frames(server, &replies, |incoming| {
             if let Incoming::Abort(call_id) = incoming {
                 sender.send(replies.remove_message(call_id)).unwrap();
             }
         });
-        let receive = link.exchange_calls(client, Framing::Version3);
+        let receive = link.exchange_calls(client);
         tokio::select! {
             was_unsent = removals.recv() => assert_eq!(was_unsent, Some(true)),
             result = futures::future::try_join(receive, serve) => panic!("the connection ended: {result:?}"),
@@ -183,7 +181,7 @@ mod tests {
         let (link, (client, _server)) = (Arc::new(Link::default()), duplex(1024));
         let mut sent = Box::pin(link.call("small".into()));
         let mut unsent = Box::pin(link.call(create_large_message()));
-        let connection = async { _ = link.exchange_calls(client, Framing::Version3).await };
+        let connection = async { _ = link.exchange_calls(client).await };
         let mut task = Box::pin(link.clone().run_until_closed(connection));
         assert!(poll!(&mut sent).is_pending() && poll!(&mut unsent).is_pending());
         assert!(poll!(&mut task).is_pending());

@@ -12,11 +12,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::transport::{
     Lane, MessageHandler,
-    framing::{ABORT_FLAG, Framing, GO_AWAY_HEADER, Incoming, exchange_frames},
+    framing::{ABORT_FLAG, GO_AWAY_HEADER, Incoming, exchange_frames},
     send_queue::SendQueue,
     socket::{add_read_buffer, configure_stream},
     tcp::{CONNECT_TIMEOUT, DRAIN_TIMEOUT, TcpTransport},
-    tls::{KeyId, get_framing},
+    tls::KeyId,
 };
 
 impl TcpTransport {
@@ -99,7 +99,7 @@ impl TcpTransport {
         let key = keys.iter().find(|key| key.id == key_id).unwrap_or(&keys[0]);
         let handshake = key.acceptor.accept(add_read_buffer(stream, lane));
         let stream = timeout(CONNECT_TIMEOUT, handshake).await??;
-        let (framing, replies) = (get_framing(stream.get_ref().1), Arc::<SendQueue>::default());
+        let replies = Arc::<SendQueue>::default();
         // Dropping a call ends its lease, so the requests of a killed server commit nothing more.
         let closed = CancellationToken::new();
         let _close_guard = closed.clone().drop_guard();
@@ -107,12 +107,10 @@ impl TcpTransport {
             Incoming::Message(call_id, message) => {
                 // Unboxed, the task would be six times its size, and a spawn copies that ten times.
                 let reply = Box::pin(handler.answer_message(message));
-                let (replies, connection) = (replies.clone(), closed.clone());
+                let replies = replies.clone();
                 tokio::spawn(closed.child_token().run_until_cancelled_owned(async move {
-                    match (replies.push_message(call_id, reply.await), framing) {
-                        (Ok(()), _) => {}
-                        (Err(_), Framing::Version3) => replies.push_signal(call_id | ABORT_FLAG),
-                        (Err(_), Framing::Version2) => connection.cancel(),
+                    if replies.push_message(call_id, reply.await).is_err() {
+                        replies.push_signal(call_id | ABORT_FLAG);
                     }
                 }));
             }
@@ -125,7 +123,7 @@ impl TcpTransport {
             sleep(DRAIN_TIMEOUT).await;
         };
         tokio::select! {
-            result = exchange_frames(stream, &replies, true, receive) => result,
+            result = exchange_frames(stream, &replies, receive) => result,
             _ = closed.run_until_cancelled(drain) => Ok(()),
         }
     }

@@ -53,16 +53,16 @@ impl State {
         Some(message)
     }
 
-    fn take_frame(&mut self, max_frame_bytes: usize) -> Option<Frame> {
+    fn take_frame(&mut self) -> Option<Frame> {
         let call_id = match self.selects_shortest {
             true => self.lengths.first()?.1,
             false => *self.messages.first_key_value()?.0,
         };
         let mut message = self.remove_message(call_id)?;
-        if message.unsent.len() <= max_frame_bytes {
+        if message.unsent.len() <= FRAGMENT_BYTES {
             return Some((call_id, message.unsent));
         }
-        let fragment = message.unsent.split_to(max_frame_bytes);
+        let fragment = message.unsent.split_to(FRAGMENT_BYTES);
         message.is_started = true;
         self.insert_message(call_id, message);
         Some((call_id | MORE_FRAGMENTS_FLAG, fragment))
@@ -119,14 +119,14 @@ impl SendQueue {
         Poll::Ready(())
     }
 
-    /// Takes the frames of one turn. A message of over `max_frame_bytes` is split.
-    pub fn take_frames(&self, max_frame_bytes: usize) -> Vec<Frame> {
+    /// Takes the frames of one turn. A message of over `FRAGMENT_BYTES` is split.
+    pub fn take_frames(&self) -> Vec<Frame> {
         let mut state = self.0.lock();
         let signals = state.signals.drain(..);
         let mut frames = Vec::from_iter(signals.map(|header| (header, Bytes::new())));
         let mut byte_count = 0;
         while byte_count < FRAGMENT_BYTES
-            && let Some(frame) = state.take_frame(max_frame_bytes)
+            && let Some(frame) = state.take_frame()
         {
             byte_count += frame.1.len();
             frames.push(frame);
@@ -150,7 +150,7 @@ mod tests {
 
     /// Returns the header of each frame that ends a message or aborts one, until the queue is empty.
     fn list_final_headers(queue: &SendQueue) -> Vec<u64> {
-        let turns = std::iter::repeat_with(|| queue.take_frames(FRAGMENT_BYTES));
+        let turns = std::iter::repeat_with(|| queue.take_frames());
         let frames = turns.take_while(|frames| !frames.is_empty()).flatten();
         (frames.map(|(header, _)| header))
             .filter(|header| header & MORE_FRAGMENTS_FLAG == 0)
@@ -184,7 +184,7 @@ mod tests {
     #[test]
     fn removed_message_is_aborted_only_if_it_was_started() {
         let queue = create_queue(&[2 * FRAGMENT_BYTES; 3]);
-        queue.take_frames(FRAGMENT_BYTES);
+        queue.take_frames();
         assert!(queue.remove_message(0) && queue.remove_message(1));
         assert_eq!(list_final_headers(&queue), [ABORT_FLAG, 2]);
         assert!(!queue.remove_message(2));

@@ -26,7 +26,7 @@ use crate::transport::{
     CallError, Lane, Transport,
     link::Link,
     socket::{add_read_buffer, configure_stream, probe_during_calls, set_lane_timeouts},
-    tls::{KeyProvider, PeerKey, SERVER_NAME, get_framing},
+    tls::{KeyProvider, PeerKey, SERVER_NAME},
 };
 
 /// The calls in flight on a connection whose key was retired have this long to finish.
@@ -83,7 +83,6 @@ pub(crate) async fn has_common_key(keys: &dyn KeyProvider, address: &str) -> Opt
 async fn run_link(keys: Arc<dyn KeyProvider>, address: String, lane: Lane, link: Arc<Link>) {
     let result = async {
         let (mut stream, key) = timeout(CONNECT_TIMEOUT, connect(&*keys, &address, lane)).await??;
-        let framing = get_framing(stream.get_ref().1);
         let drain = async {
             (link.draining.run_until_cancelled(key.retired.cancelled())).await;
             link.draining.cancel();
@@ -92,7 +91,7 @@ async fn run_link(keys: Arc<dyn KeyProvider>, address: String, lane: Lane, link:
         // SAFETY: `stream` keeps the descriptor open until this block ends.
         let socket = unsafe { BorrowedFd::borrow_raw(stream.get_ref().0.get_ref().as_raw_fd()) };
         tokio::select! {
-            result = link.exchange_calls(&mut stream, framing) => result,
+            result = link.exchange_calls(&mut stream) => result,
             result = probe_during_calls(socket, &link), if lane == Lane::Data => result,
             () = drain => Ok(()),
         }
@@ -174,7 +173,7 @@ mod tests {
     use super::*;
     use crate::transport::{
         MessageHandler,
-        tls::{ClusterKey, KeyId, PROTOCOLS},
+        tls::{ClusterKey, KeyId},
     };
 
     impl KeyProvider for PeerKey {
@@ -183,13 +182,13 @@ mod tests {
         }
     }
 
-    fn create_key(protocols: &[&[u8]]) -> Arc<PeerKey> {
+    fn create_key() -> Arc<PeerKey> {
         let key = ClusterKey {
             id: KeyId(1),
             peer_secret: [1; 32],
             token_public_key: Vec::new(),
         };
-        Arc::new(PeerKey::with_protocols(&key, protocols).unwrap())
+        Arc::new(PeerKey::new(&key).unwrap())
     }
 
     /// Echoes each message, and reports its length on arrival.
@@ -203,13 +202,13 @@ mod tests {
     }
 
     /// Starts calls with messages of `lengths` in order. Returns the lengths in order of arrival.
-    async fn echo_messages(server_protocols: &[&[u8]], lengths: &[usize]) -> Vec<usize> {
+    async fn echo_messages(lengths: &[usize]) -> Vec<usize> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (sender, mut arrivals) = mpsc::unbounded_channel();
-        let server = Arc::new(TcpTransport::new(create_key(server_protocols)).unwrap());
+        let server = Arc::new(TcpTransport::new(create_key()).unwrap());
         server.serve(listener, EchoHandler(sender).into()).unwrap();
-        let client = TcpTransport::new(create_key(&PROTOCOLS)).unwrap();
+        let client = TcpTransport::new(create_key()).unwrap();
         let create_message =
             |length: &usize| Bytes::from_iter((0..*length).map(|_| fastrand::u8(..)));
         let messages = Vec::from_iter(lengths.iter().map(create_message));
@@ -221,14 +220,8 @@ mod tests {
 
     #[tokio::test]
     async fn small_requests_overtake_a_large_one() {
-        let arrivals = echo_messages(&PROTOCOLS, &[3_000_000, 200_000, 10]).await;
+        let arrivals = echo_messages(&[3_000_000, 200_000, 10]).await;
         assert_eq!(arrivals, [10, 200_000, 3_000_000]);
-    }
-
-    #[tokio::test]
-    async fn requests_to_an_earlier_release_are_whole() {
-        let arrivals = echo_messages(&PROTOCOLS[1..], &[3_000_000, 200_000, 10]).await;
-        assert_eq!(arrivals, [3_000_000, 10, 200_000]);
     }
 
     #[derive(Clone, Copy, PartialEq)]
@@ -246,7 +239,7 @@ mod tests {
 
     /// Calls, on the data lane, a server that echoes the request after 9 s.
     async fn call_slow_server(loss: PacketLoss) -> Result<Bytes, CallError> {
-        let key = create_key(&PROTOCOLS);
+        let key = create_key();
         let acceptor = key.acceptor.clone();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
     rustls::{
-        ClientConfig, CommonState, RootCertStore, ServerConfig, crypto,
+        ClientConfig, RootCertStore, ServerConfig, crypto,
         pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer},
         server::WebPkiClientVerifier,
         version::TLS13,
@@ -14,10 +14,8 @@ use tokio_rustls::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::transport::framing::Framing;
-
-/// Each names a `Framing`, the preferred one first. The version of the messages is negotiated inside it.
-pub(super) const PROTOCOLS: [&[u8]; 2] = [b"pagefill/3", b"pagefill/2"];
+/// The ALPN name of the framing. The version of the messages is negotiated inside it.
+const PROTOCOL: &[u8] = b"pagefill/3";
 pub(super) const SERVER_NAME: &str = "pagefill";
 /// The DER that precedes the seed in an Ed25519 private key (RFC 8410).
 const ED25519_KEY_PREFIX: &[u8] =
@@ -54,13 +52,6 @@ pub(crate) struct PeerKey {
 impl PeerKey {
     /// Every server derives the same key pair from `cluster_key`, and trusts that key alone.
     pub fn new(cluster_key: &ClusterKey) -> Result<Self, Box<dyn Error>> {
-        Self::with_protocols(cluster_key, &PROTOCOLS)
-    }
-
-    pub(super) fn with_protocols(
-        cluster_key: &ClusterKey,
-        protocols: &[&[u8]],
-    ) -> Result<Self, Box<dyn Error>> {
         let key = PrivatePkcs8KeyDer::from([ED25519_KEY_PREFIX, &cluster_key.peer_secret].concat());
         let key_pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
         let chain = vec![
@@ -89,7 +80,7 @@ impl PeerKey {
         let mut client = client
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        server.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
+        server.alpn_protocols = vec![PROTOCOL.to_vec()];
         client.alpn_protocols = server.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
         Ok(Self {
@@ -98,13 +89,6 @@ impl PeerKey {
             acceptor: Arc::new(server).into(),
             retired: CancellationToken::new(),
         })
-    }
-}
-
-pub(super) fn get_framing(connection: &CommonState) -> Framing {
-    match connection.alpn_protocol() == Some(PROTOCOLS[0]) {
-        true => Framing::Version3,
-        false => Framing::Version2,
     }
 }
 

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use pagefill_cluster::VersionRange;
 use pagefill_format::Durability;
 use pagefill_protocol::BUCKET_LEASE;
 use pagefill_store::{Priority, Store};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::crashes::{Cluster, Process, SETTLING_TIME};
+use crate::crashes::{Cluster, SETTLING_TIME};
 
 const SERVER_COUNT: usize = 6;
 const STORE_LATENCY: Duration = Duration::from_millis(55);
@@ -98,35 +97,6 @@ async fn two_members_that_reach_only_each_other_and_the_store_answer_no_stale_re
             );
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn members_of_an_earlier_release_are_fenced_by_their_bucket_leases() {
-    let mut cluster = Cluster {
-        network: Default::default(),
-        processes: Vec::new(),
-        tenant: "app".parse().unwrap(),
-        directory: tempfile::tempdir().unwrap(),
-    };
-    for address in (0..SERVER_COUNT).map(|index| index.to_string()) {
-        let (versions, directory) = (VersionRange { min: 3, max: 3 }, cluster.directory.path());
-        let node = cluster
-            .network
-            .start_node(directory, &address, versions)
-            .await
-            .unwrap();
-        let data_directory = directory.to_owned();
-        cluster.processes.push(Process {
-            node,
-            address,
-            data_directory,
-        });
-    }
-    cluster.create_tenant(Durability::Bucket).await;
-    let (members, router) = select_members(&cluster, [0, 1]).await;
-    cluster.crash_servers(&members);
-    let duration = measure_duration(cluster.insert_rows(router, 1)).await;
-    assert!(duration > BUCKET_LEASE, "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -278,21 +278,6 @@ async fn standby_follows_its_cache_percent() {
     assert!(fixture.read_row("item", 5000).await);
 }
 
-#[tokio::test(start_paused = true)]
-async fn cache_percent_is_refused_while_a_server_could_not_read_it() {
-    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
-    let old_versions = VersionRange { min: 3, max: 3 };
-    let old = network.start_node(directory.path(), "old", old_versions);
-    let _old = old.await.unwrap();
-    let new = network.start_node(directory.path(), "new", VersionRange::default());
-    let (new, tenant) = (new.await.unwrap(), "app".parse().unwrap());
-    new.tenants.create_tenant(&tenant).await.unwrap();
-    sleep(4 * SETTLING_TIME).await;
-    let change = (new.tenants).set_standby_cache_percent(&tenant, "25".parse().unwrap());
-    let error = change.await.unwrap_err();
-    assert!(error.message.contains("upgrade every server"), "{error}");
-}
-
 /// Reads a row and then ten others, each by a statement of its own that has its key from the first.
 async fn read_related_rows(node: &Node, tenant: &TenantName, id: u32) {
     let related_ids = (1..=10).map(|index| id + 700 * index);

@@ -1,4 +1,4 @@
-//! Rolling upgrades between a release of version 3 and one of versions 3 and 4. Time is virtual.
+//! Rolling upgrades between a release of version 4 and one of versions 4 and 5. Time is virtual.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -15,9 +15,9 @@ use crate::{
     support::{Network, execute_sql, start_cluster},
 };
 
-const OBSOLETE: VersionRange = VersionRange { min: 2, max: 2 };
-const OLD: VersionRange = VersionRange { min: 3, max: 3 };
-const NEW: VersionRange = VersionRange { min: 3, max: 4 };
+const OBSOLETE: VersionRange = VersionRange { min: 3, max: 3 };
+const OLD: VersionRange = VersionRange { min: 4, max: 4 };
+const NEW: VersionRange = VersionRange { min: 4, max: 5 };
 /// Several refreshes of the membership.
 const SETTLING_TIME: Duration = Duration::from_secs(20);
 
@@ -91,22 +91,22 @@ async fn write_version_rises_after_the_last_upgrade_and_no_request_fails() {
         restart(2, "2", NEW).await;
         take_message_versions(&network);
         sleep(SETTLING_TIME).await;
-        assert_eq!(take_message_versions(&network), [3, 4].into());
-        assert_eq!(list_write_versions(), [3].into());
+        assert_eq!(take_message_versions(&network), [4, 5].into());
+        assert_eq!(list_write_versions(), [4].into());
 
         restart(3, "3", NEW).await;
         take_message_versions(&network);
         sleep(SETTLING_TIME).await;
-        assert_eq!(take_message_versions(&network), [4].into());
-        assert_eq!(list_write_versions(), [4].into());
+        assert_eq!(take_message_versions(&network), [5].into());
+        assert_eq!(list_write_versions(), [5].into());
 
         let error = network.start_node(directory.path(), "4", OLD).await.err();
         let message = error.unwrap().to_string();
         assert!(
-            message.contains("too old for the cluster: the write version is 4"),
+            message.contains("too old for the cluster: the write version is 5"),
             "{message}"
         );
-        let too_new = VersionRange { min: 5, max: 6 };
+        let too_new = VersionRange { min: 6, max: 7 };
         let error = network
             .start_node(directory.path(), "4", too_new)
             .await
@@ -158,7 +158,7 @@ async fn old_server_that_joins_during_a_raise_is_refused_or_prevents_it() {
             node.shut_down().await;
         }
     }
-    assert_eq!(outcomes, [(false, 4), (true, 3)].into());
+    assert_eq!(outcomes, [(false, 5), (true, 4)].into());
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,12 +199,12 @@ async fn bucket_of_an_unsupported_write_version_opens_once_its_servers_have_stop
 #[tokio::test(start_paused = true)]
 async fn server_joins_a_release_that_has_not_raised_its_initial_write_version() {
     let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
-    let released = VersionRange { min: 2, max: 3 };
+    let released = VersionRange { min: 3, max: 4 };
     let old = network
         .start_node(directory.path(), "old", released)
         .await
         .unwrap();
-    assert_eq!(old.versions.get_write_version(), 2);
+    assert_eq!(old.versions.get_write_version(), 3);
     let new = network
         .start_node(directory.path(), "new", NEW)
         .await
@@ -212,7 +212,7 @@ async fn server_joins_a_release_that_has_not_raised_its_initial_write_version() 
     sleep(SETTLING_TIME).await;
     assert_eq!(
         [old, new].map(|node| node.versions.get_write_version()),
-        [3, 3]
+        [4, 4]
     );
 }
 

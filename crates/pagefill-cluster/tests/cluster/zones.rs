@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use pagefill_cluster::{Node, Operation, StartError, VersionRange};
+use pagefill_cluster::{Node, Operation, VersionRange};
 use pagefill_format::{Durability, TenantName};
 use tokio::time::{Instant, sleep};
 
@@ -78,17 +78,4 @@ async fn every_tenant_survives_the_loss_of_a_zone_and_its_group_returns_to_it() 
     }
     sleep(Duration::from_secs(20)).await;
     assert_eq!(count_group_zones(&node, &tenants).await, [3].into());
-}
-
-#[tokio::test(start_paused = true)]
-async fn zone_is_refused_beside_a_release_without_zones() {
-    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
-    let versions = VersionRange { min: 3, max: 3 };
-    let _old = (network.start_node(directory.path(), "old", versions).await).unwrap();
-    let start = network.start_node(directory.path(), "zone1-rack1", VersionRange::default());
-    let error = start.await.err().unwrap();
-    assert!(
-        matches!(error, StartError::ZonesUnsupported { .. }),
-        "{error}"
-    );
 }

@@ -149,7 +149,7 @@ async fn upload_database(
     let settings = fields
         .map_err(ApiError::invalid_request)?
         .to_initial_settings();
-    node.tenants.check_initial_settings(settings).await?;
+    node.tenants.check_initial_settings(settings)?;
     node.tenants.check_tenant_absent(&tenant).await?;
     let (file, _space) = receive_file(&tenant, body).await?;
     let _job = transfers.jobs.acquire().await;
