@@ -43,8 +43,6 @@ pub(crate) struct StatementLog {
     pub is_movable: bool,
     /// Whether it has only queried or changed rows, and has not tried to commit.
     pub is_verifiable: bool,
-    /// How many of `statements` had the same results on a durable state when they were last verified.
-    pub verified_count: usize,
     byte_count: u64,
     step_count: u64,
 }
@@ -57,7 +55,6 @@ impl StatementLog {
             statements: Vec::new(),
             is_movable: true,
             is_verifiable: true,
-            verified_count: 0,
             byte_count: 0,
             step_count: 0,
         }

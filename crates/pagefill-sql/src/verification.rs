@@ -1,4 +1,4 @@
-//! Repeats an open transaction on a durable state, to learn whether its results reveal a later commit.
+//! Repeats an open transaction on an earlier state, to learn whether its results reveal a later commit.
 //!
 //! Invariant: a verified result is a function of that state, of the client's statements and of the
 //! rowids that they have generated. See `journal/interactive-transactions.md`.
@@ -17,7 +17,7 @@ use crate::pacing::STEPS_PER_PACE;
 use crate::statement_log::{LoggedStatement, MAX_STEP_COUNT};
 use crate::{Access, Pacer, Session};
 
-/// Stops statements that take much longer on the durable state, as after a large DELETE.
+/// Stops statements that take much longer on the earlier state, as after a large DELETE.
 #[derive(Default)]
 struct StepLimit(AtomicU64);
 
@@ -66,39 +66,28 @@ impl Verifier {
     }
 
     /// Runs the transaction of `original` in `session`, and returns whether all results are the same.
-    /// If `session` has a transaction, an earlier call for the same one has returned true.
     pub fn repeat_transaction(&self, session: &mut Session, original: &mut Session) -> bool {
         let (executor, counters) = (session.get_executor(), original.get_counters());
         let original = original.get_executor();
-        let Some(log) = &mut original.transaction.log else {
+        let Some(log) = &original.transaction.log else {
             return false;
         };
-        let mut first_index = std::mem::take(&mut log.verified_count);
-        if executor.connection.is_autocommit() {
-            first_index = 0;
-            executor.set_counters(log.counters);
-            let foreign_keys = original.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY);
-            let connection = &executor.connection;
-            if (foreign_keys
-                .and_then(|is_on| connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, is_on)))
-            .is_err()
-            {
-                return false;
-            }
+        executor.set_counters(log.counters);
+        let foreign_keys = original.connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY);
+        let connection = &executor.connection;
+        if (foreign_keys
+            .and_then(|is_on| connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, is_on)))
+        .is_err()
+        {
+            return false;
         }
         executor.access = Access::ReadWrite;
         executor.sandbox.lock().progress.reset_steps();
         session.set_profile(original.profile);
         session.set_pacer(Some(Arc::new(StepLimit::default())));
-        let mut statements = log.statements[first_index..].iter();
         // The baton has the counters, and they include the rows that triggers have changed.
-        let is_same = statements
-            .all(|logged| self.repeat_statement(session.get_executor(), logged))
-            && session.get_counters() == counters;
-        if is_same {
-            log.verified_count = log.statements.len();
-        }
-        is_same
+        (log.statements.iter()).all(|logged| self.repeat_statement(session.get_executor(), logged))
+            && session.get_counters() == counters
     }
 
     fn repeat_statement(&self, executor: &mut Executor, logged: &LoggedStatement) -> bool {
@@ -129,10 +118,5 @@ impl Session {
             && !executor.sandbox.lock().is_connection_modified
             && !(requests.iter())
                 .any(|request| matches!(request, Describe(_) | SpoolDump | ReadSpool))
-    }
-
-    /// Returns whether a [`Verifier`] has repeated the beginning of the open transaction.
-    pub fn has_verified_statements(&mut self) -> bool {
-        (self.get_executor().transaction.log.as_ref()).is_some_and(|log| log.verified_count > 0)
     }
 }

@@ -239,8 +239,6 @@ pub struct Connection {
     pub session: Box<Session>,
     inline_budget: Option<Duration>,
     pub(crate) file: Arc<Mutex<LiveFile>>,
-    /// Has repeated the open transaction so far. Only the holder of the write lock keeps one between requests.
-    pub(crate) verifier: Option<Box<VerifierConnection>>,
 }
 
 /// The outcome of a request, none of which may be revealed before `dependency_txid` is durable.
@@ -379,7 +377,6 @@ impl Database {
                     session: session.into(),
                     inline_budget: None,
                     file,
-                    verifier: None,
                 })
             }
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
@@ -395,7 +392,6 @@ impl Database {
 
     /// Rolls back, and keeps the connection for another request if it holds nothing of this one.
     pub fn release_connection(&self, mut connection: Connection) {
-        self.release_verifier(connection.verifier.take());
         let is_reusable = connection.session.reset() && has_room_for_caches();
         let is_expired = {
             let mut file = connection.file.lock();

@@ -1,7 +1,9 @@
 //! Lets an open transaction's response leave before the commits whose pages it has read are durable.
 //!
-//! A verifier repeats the transaction on a durable state. If every result is the same, the response
-//! reveals no later commit. The request that ends the transaction still depends on all of its pages.
+//! A verifier repeats the transaction on a durable state, and on each later one before its own, since
+//! another server may already have read that from the bucket and revealed it. If every result is the
+//! same, the response is neither stale nor reveals a later commit. The request that ends the
+//! transaction still depends on all of its pages.
 
 use pagefill_format::Txid;
 use pagefill_hrana::StreamRequest;
@@ -20,7 +22,7 @@ pub(crate) struct VerifierConnection {
 }
 
 impl Database {
-    fn acquire_verifier(&self, durable_txid: Txid) -> Option<Box<VerifierConnection>> {
+    fn acquire_verifier(&self, txid: Txid) -> Option<VerifierConnection> {
         let generation = self.volume.get_generation();
         let idle_verifier = std::iter::from_fn(|| self.idle_verifiers.lock().pop())
             .find(|verifier| verifier.connection.file.lock().generation == generation);
@@ -34,15 +36,12 @@ impl Database {
                 connection,
             })
         })?;
-        let snapshot = self.volume.begin_durable_snapshot(durable_txid);
+        let snapshot = self.volume.begin_earlier_snapshot(txid);
         verifier.connection.file.lock().fixed_snapshot = Some(snapshot.into());
-        Some(verifier.into())
+        Some(verifier)
     }
 
-    pub(crate) fn release_verifier(&self, verifier: Option<Box<VerifierConnection>>) {
-        let Some(mut verifier) = verifier else {
-            return;
-        };
+    fn release_verifier(&self, mut verifier: VerifierConnection) {
         let connection = &mut verifier.connection;
         let mut is_reusable = connection.session.reset() && has_room_for_caches();
         {
@@ -52,7 +51,7 @@ impl Database {
         }
         let mut idle_verifiers = self.idle_verifiers.lock();
         if is_reusable && idle_verifiers.len() < MAX_IDLE_VERIFIER_COUNT {
-            idle_verifiers.push(*verifier);
+            idle_verifiers.push(verifier);
         }
     }
 
@@ -68,35 +67,47 @@ impl Database {
         let txid = file.dependency.finish_request(depends_on_allocation);
         let is_valid = !file.is_expired && file.lock_state != LockState::Aborted;
         drop(file);
+        let get_durable_txid = || admission.and_then(WriteAdmission::get_durable_txid);
         let is_verified = is_valid
             && connection.session.is_verifiable(requests)
-            && (admission.and_then(WriteAdmission::get_durable_txid)).is_some_and(|durable_txid| {
-                txid > durable_txid && self.verify_transaction(connection, durable_txid)
-            });
-        if !connection.session.has_verified_statements() {
-            self.release_verifier(connection.verifier.take());
-        }
+            && get_durable_txid().is_some_and(|durable_txid| txid > durable_txid)
+            && self.verify_transaction(connection, txid, get_durable_txid);
         if is_verified { Txid::ZERO } else { txid }
     }
 
-    /// Returns whether the open transaction of `connection` has the same results on a durable state.
-    /// `durable_txid` was read after that transaction began. A missing page counts as a difference.
-    fn verify_transaction(&self, connection: &mut Connection, durable_txid: Txid) -> bool {
-        let verifier = connection.verifier.take();
-        let Some(mut verifier) = verifier.or_else(|| self.acquire_verifier(durable_txid)) else {
-            return false;
-        };
+    /// Returns whether the open transaction of `connection`, whose pages are unchanged since
+    /// `same_since_txid`, has the same results on every earlier state back to a durable one.
+    fn verify_transaction(
+        &self,
+        connection: &mut Connection,
+        mut same_since_txid: Txid,
+        get_durable_txid: impl Fn() -> Option<Txid>,
+    ) -> bool {
+        // The durable txid advances meanwhile, so this ends no later than a wait would.
+        while Some(same_since_txid) > get_durable_txid() {
+            let txid = same_since_txid.checked_sub(1);
+            match txid.and_then(|txid| self.repeat_transaction(connection, txid)) {
+                Some(txid) => same_since_txid = txid,
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Repeats the open transaction of `connection` on the state at `txid`. If the results are the same,
+    /// returns the txid since which the pages that it used are unchanged. A missing page is a difference.
+    fn repeat_transaction(&self, connection: &mut Connection, txid: Txid) -> Option<Txid> {
+        let mut verifier = self.acquire_verifier(txid)?;
         verifier.connection.allow_abort();
         verifier.connection.file.lock().start_request();
-        let is_same = (verifier.verifier)
-            .repeat_transaction(&mut verifier.connection.session, &mut connection.session);
+        let Connection { session, file, .. } = &mut verifier.connection;
+        let is_same = (verifier.verifier).repeat_transaction(session, &mut connection.session);
+        let depends_on_allocation = session.depends_on_allocation();
+        let dependency_txid = file.lock().dependency.finish_request(depends_on_allocation);
         let result = if is_same { "same" } else { "different" };
         metrics::counter!("pagefill_transaction_verifications_total", "result" => result)
             .increment(1);
-        match is_same && connection.holds_write_lock() {
-            true => connection.verifier = Some(verifier),
-            false => self.release_verifier(Some(verifier)),
-        }
-        is_same
+        self.release_verifier(verifier);
+        is_same.then_some(dependency_txid.min(txid))
     }
 }

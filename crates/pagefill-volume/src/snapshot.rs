@@ -40,10 +40,10 @@ impl Volume {
         self.register_snapshot(&state, state.get_head())
     }
 
-    /// Returns the state at `durable_txid`, or the newest one in the bucket if that is later.
-    pub fn begin_durable_snapshot(self: &Arc<Self>, durable_txid: Txid) -> Snapshot {
+    /// Returns the state at `txid`, or the newest one in the bucket if that is later.
+    pub fn begin_earlier_snapshot(self: &Arc<Self>, txid: Txid) -> Snapshot {
         let state = self.state.read();
-        let txid = durable_txid.max(state.get_durable_txid());
+        let txid = txid.max(state.get_durable_txid());
         self.register_snapshot(&state, state.find_state(txid))
     }
 

@@ -22,7 +22,7 @@ from support.proxy import start_proxy
 from support.sql import build_requests, retry_sql
 from support.tenant import start_group
 
-CASES = [Case(bug=297, expected_failure=".")]
+CASES = [Case(bug=297)]
 RESOURCES = Resources(seconds=60)
 QUERY = "SELECT value FROM t WHERE id = 1"
 # More than the 12 log records that an owner has in flight, so the last commit is announced to no peer.

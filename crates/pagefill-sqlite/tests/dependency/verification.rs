@@ -230,6 +230,31 @@ async fn replace_with_a_reused_rowid_does_not_reveal_a_deletion() {
     }
 }
 
+/// Another server may have revealed the state in between, and the commit that reverts it may be lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_depends_on_a_commit_that_reverts_what_it_reads() {
+    run_on_tenant(|mut tenant| {
+        tenant.commit_predecessor(None);
+        let writer = &mut tenant.connect();
+        let changes = [
+            "UPDATE account SET balance = 11 WHERE id = 1",
+            "INSERT INTO tag VALUES ('unrelated')",
+            "UPDATE account SET balance = 10 WHERE id = 1",
+            "UPDATE account SET balance = 30 WHERE id = 2",
+        ];
+        let dependencies = changes.map(|sql| tenant.execute(writer, sql).dependency);
+        for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+            let connection = &mut tenant.connect();
+            tenant.expect(connection, begin, ("OK", 0));
+            let unchanged_read = "SELECT balance FROM account WHERE id = 4";
+            tenant.expect(connection, unchanged_read, ("OK", 0));
+            let reverted_read = "SELECT balance FROM account WHERE id = 1";
+            tenant.expect(connection, reverted_read, ("OK", dependencies[3]));
+        }
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn transaction_is_verified_under_its_own_settings() {
     run_on_tenant(|mut tenant| {
