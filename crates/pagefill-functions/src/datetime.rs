@@ -124,10 +124,12 @@ fn get_local_datetime(call: &Call<'_>, index: usize) -> Result<Option<DateTime>>
     };
     let (source_zone, source_offset) = get_time_zone(&source_name)?;
     let (target_zone, target_offset) = get_time_zone(&target_name)?;
-    let timestamp = (value.checked_add(target_offset - source_offset))
+    // A timestamp ends a day before the last date. Dates and daylight saving rules repeat after 400 years.
+    let shift = SignedDuration::from_hours(24 * 146_097) * i32::from(value.year() == 9999);
+    let result = (value.checked_add(target_offset - source_offset - shift))
         .and_then(|value| source_zone.to_timestamp(value))
-        .map_err(|error| call.create_error(error))?;
-    Ok(Some(target_zone.to_datetime(timestamp)))
+        .and_then(|timestamp| target_zone.to_datetime(timestamp).checked_add(shift));
+    result.map(Some).map_err(|error| call.create_error(error))
 }
 
 /// The first argument names the field.
@@ -189,7 +191,9 @@ fn add_duration(
     duration_index: usize,
     sign: i32,
 ) -> Result<Value> {
-    let operands = get_datetime(call, datetime_index).zip(call.get_integer(duration_index));
+    let exact_duration = call.context.get_raw(duration_index).as_i64().ok();
+    let duration = exact_duration.or_else(|| Some(call.get_real(duration_index)? as i64));
+    let operands = get_datetime(call, datetime_index).zip(duration);
     let Some((value, microseconds)) = operands else {
         return Ok(Value::Null);
     };

@@ -10,7 +10,7 @@ mod text;
 mod vector;
 
 use std::borrow::Cow;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::sync::Arc;
 
 use pagefill_runtime::inline;
@@ -116,7 +116,7 @@ impl Call<'_> {
         Some(match self.context.get_raw(index) {
             ValueRef::Null => return None,
             ValueRef::Integer(value) => value.to_string().into_bytes().into(),
-            ValueRef::Real(value) => format!("{value:?}").into_bytes().into(),
+            ValueRef::Real(value) => format_real(value).into(),
             ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.into(),
         })
     }
@@ -133,16 +133,58 @@ impl Call<'_> {
         convert_to_real(self.context.get_raw(index))
     }
 
+    /// Converts as CAST does, which reads the digits at the start of a text or a blob.
     fn get_integer(&self, index: usize) -> Option<i64> {
-        let exact_value = self.context.get_raw(index).as_i64().ok();
-        exact_value.or_else(|| Some(self.get_real(index)? as i64))
+        Some(match self.context.get_raw(index) {
+            ValueRef::Null => return None,
+            ValueRef::Integer(value) => value,
+            ValueRef::Real(value) => value as i64,
+            ValueRef::Text(bytes) | ValueRef::Blob(bytes) => parse_integer_prefix(bytes),
+        })
     }
+}
+
+/// Returns the text that CAST gives.
+fn format_real(value: f64) -> Vec<u8> {
+    let mut buffer = [0_u8; 32];
+    // SAFETY: SQLite writes at most the buffer's length, ends the text with NUL, and returns its start.
+    let text = unsafe {
+        let (length, start) = (buffer.len() as c_int, buffer.as_mut_ptr().cast());
+        CStr::from_ptr(ffi::sqlite3_snprintf(
+            length,
+            start,
+            c"%!.17g".as_ptr(),
+            value,
+        ))
+    };
+    text.to_bytes().to_vec()
+}
+
+fn is_space(byte: &u8) -> bool {
+    matches!(byte, b' ' | b'\t'..=b'\r')
+}
+
+fn parse_integer_prefix(text: &[u8]) -> i64 {
+    let mut bytes = text.iter().copied().skip_while(is_space).peekable();
+    let is_negative = bytes.next_if(|byte| matches!(byte, b'+' | b'-')) == Some(b'-');
+    let sign = if is_negative { -1 } else { 1 };
+    bytes
+        .take_while(u8::is_ascii_digit)
+        .fold(0, |value: i64, digit| {
+            (value.saturating_mul(10)).saturating_add(sign * i64::from(digit - b'0'))
+        })
 }
 
 fn convert_to_real(value: ValueRef<'_>) -> Option<f64> {
     match value {
         ValueRef::Integer(value) => Some(value as f64),
         ValueRef::Real(value) => Some(value),
-        value => (value.as_str().ok()?.trim().parse().ok()).filter(|value: &f64| value.is_finite()),
+        value => {
+            let text = value.as_str().ok()?;
+            let text = text.trim_matches(|character| {
+                u8::try_from(character).is_ok_and(|byte| is_space(&byte))
+            });
+            text.parse().ok().filter(|value: &f64| value.is_finite())
+        }
     }
 }

@@ -62,6 +62,10 @@ fn text_functions_count_characters() {
         repeat('ab', 3) => 'ababab'
         repeat('', 9223372036854775807) => ''
         reverse('añb') => 'bña'
+        reverse(x'ffc3a9') => X'A9C3FF'
+        repeat(x'ff', 2) => X'FFFF'
+        lpad('é', 5, x'00ff') => X'00FF00C3A9'
+        rpad(x'c3a9', 1, 'x') => X'C3'
         md5('abc') => '900150983cd24fb0d6963f7d28e17f72'
         sha1(x'616263') => 'a9993e364706816aba3e25717850c26c9cd0d89d'
         substr(sha224('abc'), 1, 8) => '23097d22'
@@ -70,6 +74,22 @@ fn text_functions_count_characters() {
         substr(sha512('abc'), 1, 8) => 'ddaf35a1'
         md5(NULL) => NULL",
     );
+}
+
+#[test]
+fn arguments_are_converted_as_by_cast() {
+    let connection = open_connection();
+    let values = "1e-5, 1e100, 0.1 + 0.2, -0.0, 1e15, 1e17, 9e999, -5e-324, 2.5, '9007199254740993', \
+        ' -12abc', '1e3', 'abc', '', '+ 1', '-9223372036854775808', '99999999999999999999', \
+        '-99999999999999999999', char(11) || '7', char(160) || '7', x'3132', random() / 7e9";
+    let sql = format!(
+        "WITH numbers (value) AS MATERIALIZED (VALUES ({})) SELECT group_concat(quote(value)) FROM numbers
+         WHERE bitxor(value, 0) IS NOT value | 0 OR md5(value) IS NOT md5(CAST(value AS TEXT))",
+        values.replace(", ", "), (")
+    );
+    assert_eq!(evaluate_expression(&connection, &sql).unwrap(), "NULL");
+    // Indexes store this text, so a SQLite that changes it needs an upgrade step.
+    assert_values("repeat(1e-5, 1) || repeat(0.1 + 0.2, 1) => '1.0e-050.30000000000000004'");
 }
 
 #[test]
@@ -95,6 +115,8 @@ fn date_functions_convert_time_zones() {
     assert_values(
         "
         django_date_extract('iso_year', '2021-01-03') => 2020
+        django_datetime_trunc('hour', '9999-12-31 23:59:59', 'America/New_York', 'UTC') => '9999-12-31 18:00:00'
+        django_datetime_extract('hour', '9999-07-01 12:00:00', 'Europe/Paris', 'UTC') => 14
         django_date_extract('week', '2021-01-03') => 53
         django_date_extract('week_day', '2021-01-03') => 1
         django_date_extract('year', 'yesterday') => NULL
@@ -140,6 +162,7 @@ fn invalid_or_oversized_arguments_are_errors() {
         ("vec_distance_l2('[1]', '[1, 2]')", "1 and 2 dimensions"),
         ("vec_length(x'000000')", "32-bit floats"),
         ("vec_f32('[1,')", "invalid JSON"),
+        ("reverse(CAST(x'ff' AS TEXT))", "not UTF-8"),
         ("'a' REGEXP '(?=a)'", "look-around"),
         ("'a' REGEXP repeat('a', 4097)", "4097 bytes"),
         (r"'a' REGEXP '(\w{100}){100}'", "limit"),

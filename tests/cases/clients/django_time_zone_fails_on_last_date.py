@@ -8,7 +8,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 from support.tenant import start_tenant
 
-CASES = [Case(bug=411, expected_failure=".")]
+CASES = [Case(bug=411)]
 
 PYTHON_SOURCE = """
 import json, os

@@ -12,9 +12,9 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.tenant import start_tenant_server
 
 CASES = [
-    Case(bug=332, flags="blob", expected_failure="."),
-    Case(bug=332, flags="integer", expected_failure="."),
-    Case(bug=332, flags="real", expected_failure="."),
+    Case(bug=332, flags="blob"),
+    Case(bug=332, flags="integer"),
+    Case(bug=332, flags="real"),
 ]
 
 
