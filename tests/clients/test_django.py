@@ -3,8 +3,10 @@
 import datetime
 import io
 import json
+import re
 import sqlite3
 import time
+import warnings
 from contextlib import ExitStack, suppress
 from itertools import product
 from typing import Any
@@ -577,3 +579,24 @@ class TransactionTimeoutTest(DjangoTestCase):
         with transaction.atomic():
             self.add_amount("b", 1)
         self.assert_balances(100, 101)
+
+
+class RegexTest(DjangoTestCase):
+    def test_lookups_find_what_python_finds(self) -> None:
+        names = ["<b>", "plan b", "a\n", "a\nb", "&", ",", "[", "a]", "\u0130", "\u00b2", "a{,2}"]
+        Account.objects.bulk_create(Account(name=name) for name in names)
+        patterns = [r"\<b\>", "[a&&b]", "[+--]", "[[:alpha:]]", r"a\Z", "^a$", "(?m)a$", "^a{,2}$"]
+        patterns += ["^(a(,|$))+$", r"^\w$", "[^h-j]", "(?s)a.b", "(?x) p l a n \\  B", r"\bb"]
+        for pattern, (lookup, flags) in product(
+            patterns, [("regex", 0), ("iregex", re.IGNORECASE)]
+        ):
+            with warnings.catch_warnings(action="ignore"):
+                expected = {name for name in ["a", "b", *names] if re.search(pattern, name, flags)}
+                accounts = Account.objects.filter(**{f"name__{lookup}": pattern})
+                self.assertEqual({account.name for account in accounts}, expected, pattern)
+
+    def test_pattern_that_cannot_be_translated_is_refused(self) -> None:
+        self.assertEqual(Account.objects.filter(name__iregex=functions.Upper("name")).count(), 2)
+        Account.objects.create(name="[a&&b]")
+        for pattern in models.F("name"), "a$\n", r"(a)\1", r"\p{L}":
+            self.assertRaises(OperationalError, Account.objects.filter(name__regex=pattern).count)

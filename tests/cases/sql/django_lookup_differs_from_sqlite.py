@@ -10,7 +10,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import run_python
 from support.tenant import list_seed_urls, start_group
 
-CASES = [Case(bug=333, expected_failure="."), Case(bug=333, flags="--date", expected_failure=".")]
+CASES = [Case(bug=333), Case(bug=333, flags="--date")]
 
 PROGRAM = """
 import datetime, json, os

@@ -8,13 +8,17 @@ import pagefill
 from django.core.exceptions import ImproperlyConfigured
 from django.db import Error
 from django.db.backends.sqlite3 import base, features, schema
+from django.db.models.lookups import Regex
 from django.utils.asyncio import async_unsafe
 
 from .connection import Connection, FormatCursor
 from .creation import DatabaseCreation
 from .operations import DatabaseOperations
+from .regex import compile_lookup
 
 OPTION_NAMES = {"ca_file", "init_command", "seeds_only", "timeout", "transaction_mode"}
+
+Regex.as_sqlite = compile_lookup
 
 
 class DatabaseFeatures(features.DatabaseFeatures):  # type: ignore[misc]
