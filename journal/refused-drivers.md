@@ -32,11 +32,9 @@ opposite treatment, since there it reports only the status of an HTTP error.
 I first left the lone `sequence` of versions before 1.2 served, expecting only `exec()` to use it. With the real packages, 0.1.3's
 `compat` `execute()` wrote a row that way, and 1.1.3's `transaction()` replaced the refusal by the error of its `ROLLBACK`.
 
-Limits: a program of its own that encodes exactly as the serverless driver is refused, and the error says how to avoid that. Behind a proxy that removes
-`User-Agent`, only the Django driver's buffered batches are refused: refusing its encoding without that header also refused plain
-`http.client` programs, three of our cases among them. It would also not exclude
-[bug 105](bugs/105-django-lost-commit.md), which needs only a server that dies during a commit, refused or not. What excludes
-that in practice is that no transaction of the driver succeeds, so neither do `migrate` and `delete()`. That driver's `ws://` mode is another
+Limits: a program of its own that encodes exactly as the serverless driver is refused, and the error says how to avoid that. That includes
+`http.client` programs, since the Django driver may be behind a proxy that removes `User-Agent` ([bug 334](bugs/334-django-libsql-without-user-agent.md)).
+That driver's `ws://` mode is another
 client, with real transactions, and is served.
 
 ## A reply that `executescript` cannot hide
@@ -82,5 +80,5 @@ Two of the drivers do not name themselves, so a program of your own can match th
 
 | Taken for | Request | To avoid that |
 |---|---|---|
-| `django-libsql-backend` | A `v1` body as Python's `json.dumps` writes it, without `want_rows`, other than from `curl`, `http.client`, `requests` or `httpx`; or a `v1/batch` that starts with `BEGIN` and `PRAGMA foreign_keys = ON` | Use `v3/pipeline` |
+| `django-libsql-backend` | A `v1` body as Python's `json.dumps` writes it, without `want_rows`, other than from `curl`, `requests` or `httpx`; or a `v1/batch` that starts with `BEGIN` and `PRAGMA foreign_keys = ON` | Use `v3/pipeline` |
 | `@tursodatabase/serverless` | A `v3` body in exactly that driver's encoding, other than from `curl` | Put `baton` last in the body |

@@ -73,7 +73,9 @@ def send_request(
     """Return the status and the decoded JSON body, or its text if it is not JSON."""
     parts = urlsplit(url)
     connection = http.client.HTTPConnection(parts.netloc, timeout=timeout)
-    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+    # Without `User-Agent`, a server takes a `v1` body from `json.dumps` for that of `django-libsql-backend`.
+    headers = {"Content-Type": "application/json", "User-Agent": "python-http.client"}
+    headers |= {"Authorization": f"Bearer {token}"} if token else {}
     try:
         payload = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         connection.request(method, parts.path + (f"?{parts.query}" if parts.query else ""), payload, headers)

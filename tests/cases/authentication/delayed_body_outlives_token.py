@@ -43,6 +43,7 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         connection = socket.create_connection((server.host, 8080), timeout=30)
         connection.sendall(
             f"POST {path} HTTP/1.1\r\nHost: {server.host}\r\nAuthorization: Bearer {requests[path][0]}\r\n"
+            "User-Agent: python-socket\r\n"
             f"Content-Type: application/json\r\nContent-Length: {BODY_BYTES}\r\n\r\n".encode()
         )
         return connection

@@ -1,8 +1,10 @@
-"""Behind a proxy that removes `User-Agent`, `django-libsql-backend` is served, and drops acknowledged updates.
+"""Behind a proxy that removes `User-Agent`, `django-libsql-backend` must be refused, so that no application works on it.
 
-Updates outside `atomic()` succeed. One `atomic()` block loses its connection during its commit, as when the proxy
-restarts. Every later update then reports one changed row, and is never sent. `--control` keeps that connection.
+With `--lost-commit`, one `atomic()` block loses its connection during its commit, as when the proxy restarts. Every
+later update then reports one changed row, and is never sent, so no server can refuse it. `--control` keeps the header.
 """
+
+import sys
 
 from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import PythonClient
@@ -10,7 +12,7 @@ from support.http import get_address
 from support.http_relay import HttpRelay, HttpRequest, HttpResponse
 from support.tenant import start_group
 
-CASES = [Case(bug=334, expected_failure=".")]
+CASES = [Case(bug=334), Case(bug=334, flags="--lost-commit", expected_failure=r"are lost after 2 requests")]
 
 PROGRAM = """
 import contextlib, json, sys
@@ -46,15 +48,23 @@ def check_updates(cluster: Cluster, is_control: bool) -> str:
     cluster.execute_sql("app", "INSERT INTO t SELECT value, 'new' FROM json_each('[1, 2, 3, 4, 5]')")
     relay = HttpRelay(get_address(owner))
 
+    paths = []
+
     def remove_user_agent(request: HttpRequest) -> HttpResponse | None:
-        del request.headers["user-agent"]
-        return None if request.path.endswith("/batch") and not is_control else relay.forward_request(request)
+        paths.append(request.path)
+        if not is_control:
+            del request.headers["user-agent"]
+        return (
+            None if request.path.endswith("/batch") and "--lost-commit" in sys.argv else relay.forward_request(request)
+        )
 
     relay.handle_request = remove_user_agent
     outcomes = PythonClient(cluster, PROGRAM, f"{relay.url}/t/app/").read_json()
     done_ids = [job_id for (job_id,) in cluster.execute_sql("app", "SELECT id FROM t WHERE value = 'done'")]
     if lost_ids := [job_id for job_id, outcome in outcomes.items() if outcome == 1 and int(job_id) not in done_ids]:
-        raise BugFound(f"the acknowledged updates {lost_ids} are lost; outcomes {outcomes}, stored {done_ids}")
+        raise BugFound(f"the acknowledged updates {lost_ids} are lost after {len(paths)} requests; outcomes {outcomes}")
+    if done_ids:
+        raise BugFound(f"expected a refusal of every update, got the outcomes {outcomes}")
     return f"outcomes {outcomes}, stored {done_ids}"
 
 

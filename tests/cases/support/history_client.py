@@ -48,6 +48,7 @@ class HttpClient:
                 is_sent = True
                 writer.write(
                     f"{method} {path} HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/json\r\n"
+                    "User-Agent: python-asyncio\r\n"
                     f"Content-Length: {len(payload)}\r\n\r\n".encode()
                     + payload
                 )

@@ -11,7 +11,7 @@ use pagefill_hrana::{CLIENT_HEADER, PipelineResponse};
 
 use crate::ApiError;
 
-/// The starts of `django-libsql-backend`'s requests. A proxy may have replaced its `User-Agent`.
+/// The starts of `django-libsql-backend`'s requests. A proxy may have replaced or removed its `User-Agent`.
 const DJANGO_PREFIXES: [&[u8]; 2] = [
     br#"{"stmt": {"sql": ""#,
     br#"{"batch": {"steps": [{"stmt": {"sql": ""#,
@@ -64,11 +64,10 @@ pub(super) fn identify_driver(parts: &Parts, body: &[u8]) -> Option<RefusedDrive
 }
 
 fn is_django_request(user_agent: &[u8], body: &[u8]) -> bool {
-    // Other Python programs have the same prefixes: those on `http.client`, `requests` or `httpx`,
-    // which the driver does not use, and `libsql-client`, which always sends `want_rows`.
-    let is_other_program = user_agent.is_empty()
-        || user_agent.starts_with(b"python-")
-        || contains_bytes(body, br#", "want_rows": "#);
+    // Other Python programs have the same prefixes: those on `requests` or `httpx`, which the driver
+    // does not use, and `libsql-client`, which always sends `want_rows`.
+    let is_other_program =
+        user_agent.starts_with(b"python-") || contains_bytes(body, br#", "want_rows": "#);
     body.starts_with(DJANGO_TRANSACTION_PREFIX)
         || !is_other_program && (DJANGO_PREFIXES.iter()).any(|prefix| body.starts_with(prefix))
 }

@@ -79,6 +79,12 @@ async fn only_the_drivers_that_lose_data_are_refused() {
             DJANGO_EXECUTE,
             None,
         ),
+        (
+            "v1/execute",
+            ("accept", "*/*"),
+            DJANGO_EXECUTE,
+            Some("pagefill_django"),
+        ),
         ("v1/execute", urllib, PYTHON_EXECUTE, None),
         ("v1/batch", other, DJANGO_BATCH, Some("pagefill_django")),
         ("v1/execute", other, EXECUTE, None),
