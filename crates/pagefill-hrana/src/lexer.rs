@@ -1,10 +1,12 @@
 //! Splits SQL text into tokens and statements, and classifies those, without a database.
 
+mod quoted_names;
 mod statement;
 
 use std::borrow::Cow;
 use std::ops::Range;
 
+pub use self::quoted_names::restore_column_name;
 pub use self::statement::{
     ParsedStatement, StatementKind, classify_statement, creates_temporary_object, is_full_rollback,
     parse_statements, split_statements,
@@ -50,6 +52,10 @@ impl<'a> Iterator for Tokens<'a> {
             let (end, is_token) = match bytes[start..] {
                 [] => return None,
                 [b' ' | b'\t' | b'\n' | b'\x0c' | b'\r', ..] => (start + 1, false),
+                // A vertical tab can continue white space, but not start it.
+                [b'\x0b', ..] if matches!(bytes[..start], [.., b' ' | b'\t'..=b'\r']) => {
+                    (start + 1, false)
+                }
                 // A byte order mark.
                 [0xef, 0xbb, 0xbf, ..] => (start + 3, false),
                 [b'-', b'-', ..] => (self.find_end(start, b'\n'), false),

@@ -41,7 +41,7 @@ fn list_statements(request: &StreamRequest) -> impl Iterator<Item = ParsedStatem
     })
 }
 
-fn get_pragma_argument(statement: &str) -> Cow<'_, str> {
+pub(crate) fn get_pragma_argument(statement: &str) -> Cow<'_, str> {
     let mut tokens = split_tokens(statement).skip_while(|token| !matches!(*token, "=" | "("));
     let value = tokens.find(|token| !matches!(*token, "=" | "(" | "+"));
     unquote_name(value.unwrap_or_default())
@@ -104,7 +104,11 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
                         discarded.push(("temp", index, statement));
                     }
                 }
-                _ => return None,
+                // A request with any other statement may have used the state, and its own.
+                _ => {
+                    discarded.clear();
+                    break;
+                }
             }
         }
     }
@@ -128,12 +132,12 @@ pub fn find_discarded_state(requests: &[StreamRequest]) -> Option<DiscardedState
     })
 }
 
-/// If the only statement of `requests` sets `auto_vacuum`, returns its request's index and whether
-/// it turns that on. To turn it on or off takes a VACUUM on the same stream.
+/// If the only statement of the last of `requests` sets `auto_vacuum`, returns that request's index
+/// and whether it turns that on. To turn it on or off takes a VACUUM on the same stream.
 pub fn find_lone_auto_vacuum(requests: &[StreamRequest]) -> Option<(usize, bool)> {
-    let mut statements = (requests.iter().enumerate())
-        .flat_map(|(index, request)| list_statements(request).map(move |sql| (index, sql)));
-    let (index, sql) = statements.next()?;
+    let index = (requests.iter()).rposition(|request| list_statements(request).next().is_some())?;
+    let mut statements = list_statements(&requests[index]);
+    let sql = statements.next()?;
     let is_auto_vacuum = matches!(
         sql.kind,
         StatementKind::Pragma { name, kind: PragmaKind::Write } if name == "auto_vacuum"

@@ -3,8 +3,8 @@
 mod activity;
 mod arguments;
 mod columns;
+mod pragmas;
 mod program;
-mod quoted_names;
 mod row;
 
 use std::borrow::Cow;
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 pub(crate) use self::columns::decode_text;
-use self::quoted_names::requote_result_columns;
+use self::pragmas::create_pragma_query;
 pub(crate) use self::row::{ResultRow, catch_allocation_failure, write_json};
 use crate::allocation_guard::HeapReserveScope;
 use crate::alter_column::AlterColumn;
@@ -140,7 +140,7 @@ impl Executor {
         if let (Some(error), StatementKind::End) = (&lost_violation, kind) {
             return Err(error.clone());
         }
-        if (kind.is_write() || kind == StatementKind::Other) && !statement.is_delete() {
+        if kind.is_write() && !statement.is_delete() {
             self.has_only_deletes.store(false, Relaxed);
         } else if self.connection.is_autocommit() {
             self.has_only_deletes.store(true, Relaxed);
@@ -161,7 +161,15 @@ impl Executor {
         if self.is_checked_drop(statement)? {
             return self.drop_table(statement, stmt, sink);
         }
-        self.run_in_sandbox(statement, stmt, sink, lost_violation)
+        let changes = self.run_in_sandbox(statement, stmt, sink, lost_violation)?;
+        if let StatementKind::Pragma {
+            name: "auto_vacuum",
+            kind: PragmaKind::Write,
+        } = kind
+        {
+            self.apply_initial_auto_vacuum(sql)?;
+        }
+        Ok(changes)
     }
 
     /// Gives `statement` to SQLite. With a `lost_violation`, a commit fails with that error.
@@ -236,9 +244,13 @@ impl Executor {
             StatementKind::Pragma {
                 name,
                 kind: PragmaKind::Ignored,
-            } => format!("PRAGMA {name}").into(),
+            } => create_pragma_query(name),
+            StatementKind::Pragma {
+                name: name @ "mmap_size",
+                ..
+            } => create_pragma_query(name),
             _ if self.profile == ClientProfile::Native => statement.sql.into(),
-            _ => requote_result_columns(statement),
+            _ => statement.requote_names(),
         }
     }
 }

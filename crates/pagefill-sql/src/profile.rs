@@ -23,9 +23,10 @@ impl ClientProfile {
                 let message = format!("JSON cannot represent the float {value}; cast it to TEXT");
                 Err(Error::new("VALUE_NOT_REPRESENTABLE", message))
             }
-            (Self::Hrana, Value::RawText { value }) => Ok(Value::Text {
-                value: String::from_utf8_lossy(&value).into_owned(),
-            }),
+            (Self::Hrana, Value::RawText { .. }) => {
+                let message = "JSON cannot represent text that is not UTF-8; cast it to BLOB";
+                Err(Error::new("VALUE_NOT_REPRESENTABLE", message))
+            }
             (_, value) => Ok(value),
         }
     }

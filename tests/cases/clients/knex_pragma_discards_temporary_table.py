@@ -11,7 +11,7 @@ from support.driver_programs import run_knex
 from support.proxy import start_tenant_proxy
 from support.tenant import start_group
 
-CASES = [Case(bug=324, expected_failure="."), Case(bug=324, flags="--rebuild", expected_failure=".")]
+CASES = [Case(bug=324), Case(bug=324, flags="--rebuild")]
 
 PROGRAM = """
 const { TRIGGER, URL } = process.env;

@@ -11,7 +11,7 @@ from support.clients import build_node_command, run_client
 from support.proxy import start_tenant_proxy
 from support.tenant import start_tenant
 
-CASES = [Case(bug=329, expected_failure=".")]
+CASES = [Case(bug=329)]
 
 NODE_PROGRAM = """
 import { relations, sum } from "drizzle-orm";

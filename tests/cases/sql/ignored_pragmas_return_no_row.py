@@ -7,7 +7,7 @@ SQLite returns one row for each on any file, and the manual says that both repor
 from harness import BugFound, Case, Cluster, run_case
 from support.tenant import start_tenant
 
-CASES = [Case(bug=413, expected_failure=".")]
+CASES = [Case(bug=413)]
 
 
 def check_row_counts(cluster: Cluster, is_control: bool) -> str:

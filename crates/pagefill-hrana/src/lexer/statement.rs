@@ -188,6 +188,7 @@ pub enum StatementKind {
         name: &'static str,
         kind: PragmaKind,
     },
+    /// A server refuses it, even if SQLite compiles it.
     Other,
 }
 
@@ -224,14 +225,16 @@ const READ_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
 const WRITE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
 
 /// Returns the first keyword after any WITH clause, and the tokens that follow it.
-fn find_main_keyword(statement: &str) -> (&str, Tokens<'_>) {
+fn find_main_keyword<'a>(statement: &'a str) -> (&'a str, Tokens<'a>) {
     let mut tokens = Tokens::new(statement);
     let mut keyword = tokens.next().unwrap_or_default();
     if keyword.eq_ignore_ascii_case("WITH") {
-        let mut depth = 0;
-        let is_main_keyword = |token: &&str| {
+        // It follows the last table's query. Before that, REPLACE can be a table's name.
+        let (mut depth, mut previous) = (0, "");
+        let is_main_keyword = |token: &&'a str| {
             depth += i64::from(*token == "(") - i64::from(*token == ")");
-            depth == 0
+            std::mem::replace(&mut previous, token) == ")"
+                && depth == 0
                 && (is_any_keyword(token, READ_KEYWORDS) || is_any_keyword(token, WRITE_KEYWORDS))
         };
         keyword = tokens.find(is_main_keyword).unwrap_or_default();
@@ -270,10 +273,21 @@ fn classify_keyword(keyword: &str, tokens: Tokens<'_>) -> StatementKind {
             StatementKind::SchemaWrite
         }
         () if starts_with(&["VACUUM"]) => StatementKind::Vacuum,
-        // SQLite applies many pragmas while it prepares them, even under EXPLAIN.
-        () if starts_with(&["EXPLAIN"]) && !continues_with(&["PRAGMA"]) => StatementKind::Read,
+        () if starts_with(&["EXPLAIN"]) => classify_explain(tokens),
         () if starts_with(&["PRAGMA"]) => parse_pragma(tokens),
         () => StatementKind::Other,
+    }
+}
+
+/// SQLite applies many pragmas while it prepares them, even under EXPLAIN.
+fn classify_explain(mut tokens: Tokens<'_>) -> StatementKind {
+    let keyword = tokens.find(|token| !is_any_keyword(token, &["QUERY", "PLAN"]));
+    let is_pragma = keyword.is_some_and(|keyword| is_any_keyword(keyword, &["PRAGMA"]));
+    match is_pragma.then(|| parse_pragma(tokens)) {
+        Some(StatementKind::Pragma { kind, .. }) if kind != PragmaKind::Read => {
+            StatementKind::Other
+        }
+        _ => StatementKind::Read,
     }
 }
 

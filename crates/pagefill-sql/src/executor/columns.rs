@@ -7,6 +7,8 @@ use std::ptr;
 use pagefill_hrana::Col;
 use rusqlite::{Connection, Statement, ffi};
 
+use crate::lexer::restore_column_name;
+
 /// Returns an empty text for null, and replaces bytes that are not UTF-8.
 ///
 /// # Safety
@@ -48,10 +50,10 @@ pub(crate) fn get_columns(
         }
         debug_assert!(!handle.is_null(), "no statement has the text {sql:?}");
         let get_column = |index| {
-            let name = decode_text(ffi::sqlite3_column_name(handle, index)).into_owned();
+            let name = decode_text(ffi::sqlite3_column_name(handle, index));
             let decltype = ffi::sqlite3_column_decltype(handle, index);
             Col {
-                name,
+                name: restore_column_name(&name).into_owned(),
                 decltype: (!decltype.is_null()).then(|| decode_text(decltype).into_owned()),
             }
         };

@@ -6,6 +6,7 @@ use rusqlite::{Statement, StatementStatus};
 use super::arguments::bind_arguments;
 use super::columns::get_columns;
 use super::{Executor, ResultRow, RowSink};
+use crate::ClientProfile;
 use crate::alter_column::AlterColumn;
 use crate::lexer::{ParsedStatement, StatementKind};
 use crate::pragma::PragmaKind;
@@ -44,6 +45,11 @@ impl Executor {
             self.enable_pattern_indexes()?;
             self.replace_full_text_functions()?;
         }
+        if self.profile == ClientProfile::Hrana
+            && let Some(sql) = statement.create_name_check()
+        {
+            self.connection.prepare(&sql)?;
+        }
         let run = || self.prepare_and_step(statement, stmt, sink);
         let is_query = !kind.is_write() && !kind.is_transaction_control();
         match needs_refresh && is_query && statement.has_integrity_check() {
@@ -72,6 +78,8 @@ impl Executor {
                 sink,
             )
         } else if sql.len() > MAX_CACHED_SQL_BYTES
+            // The cache would trim Unicode white space, which SQLite reads as a part of a name.
+            || sql.trim().len() != sql.trim_ascii().len()
             // VACUUM commits without the commit hook. A new program of it is too short to reach a
             // progress callback after that, but a cached one accumulates its steps.
             || matches!(kind, StatementKind::Pragma { .. } | StatementKind::Vacuum)
@@ -139,6 +147,11 @@ impl Executor {
         sink: Option<&mut (dyn RowSink + '_)>,
         returned_row_count: &mut u64,
     ) -> Result<(), Error> {
+        // Every rule of routing, of transactions and of foreign keys depends on the kind.
+        if statement.kind == StatementKind::Other {
+            let message = "this kind of statement is not allowed";
+            return Err(Error::new("SQLITE_AUTH", message));
+        }
         let is_write = !program.readonly()
             && program.is_explain() == 0
             // SQLite counts even a query of the journal mode as a write.

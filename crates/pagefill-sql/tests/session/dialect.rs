@@ -21,7 +21,7 @@ fn math_functions_have_the_results_of_sqlite() {
 }
 
 #[test]
-fn missing_result_column_is_not_a_string() {
+fn unknown_quoted_name_is_not_a_string() {
     let database = Database::new();
     let mut session = database.open_session();
     for sql in [
@@ -29,6 +29,13 @@ fn missing_result_column_is_not_a_string() {
         r#"select distinct "missing", "id" from "t""#,
         r#"CREATE TABLE copy AS SELECT "missing" FROM t"#,
         r#"DELETE FROM t RETURNING "id", "missing""#,
+        r#"DELETE FROM t WHERE "missing" IS NOT NULL"#,
+        r#"UPDATE t SET "name" = "missing""#,
+        r#"SELECT sum("missing") FROM t"#,
+        r#"SELECT (SELECT json_array("missing") FROM t) ORDER BY 1"#,
+        r#"WITH old AS (SELECT "missing" FROM t) INSERT INTO t ("name") SELECT * FROM old"#,
+        r#"CREATE TEMP TABLE copy AS SELECT 1 + "missing" FROM t"#,
+        r#"CREATE UNIQUE INDEX names ON t ("name", "missing" DESC)"#,
     ] {
         let error = run_sql(&mut session, sql).expect_err(sql);
         assert_eq!(error.message, "no such column: missing");
@@ -39,21 +46,115 @@ fn missing_result_column_is_not_a_string() {
         r#"CREATE TABLE log ("a""`b");
            CREATE VIEW v AS SELECT "view" FROM t;
            CREATE TRIGGER record AFTER INSERT ON t BEGIN INSERT INTO log SELECT "trigger" FROM v; END;
-           INSERT INTO t SELECT 3, "c""#,
+           INSERT INTO t SELECT 3, 'c';
+           CREATE INDEX names ON t ("name", coalesce("id", "")) WHERE "name" IN ("c");
+           CREATE TABLE totals AS SELECT sum("id") FROM t"#,
     );
     for (sql, expected) in [
         ("SELECT * FROM v", "view"),
         (r#"SELECT "a""`b" FROM log"#, "trigger"),
         (
-            r#"SELECT "id" FROM t WHERE name IN ("x", "c") ORDER BY "id", "y""#,
-            "3",
+            "SELECT name FROM pragma_table_info('totals')",
+            r#"sum("id")"#,
         ),
     ] {
         assert_eq!(query_text(&mut session, sql), expected);
     }
-    let result = run_sql(&mut session, r#"SELECT "name", max("id") FROM t"#).unwrap();
-    let names: Vec<_> = result.cols.iter().map(|col| &col.name).collect();
-    assert_eq!(names, ["name", r#"max("id")"#]);
+    for sql in [
+        r#"SELECT "name", max("id"), "id"+1 AS "`a`", `id`||"t"."id", `id`"alias" FROM "t""#,
+        r#"SELECT * FROM (SELECT length("a""`b"), 1 + "rowid" /* c */, '"x"' FROM log)"#,
+        r#"SELECT (SELECT "id" FROM t), 1 IN "totals""#,
+        r#"UPDATE t SET name = "name" RETURNING "id", -"id""#,
+    ] {
+        let result = run_sql(&mut session, sql).expect(sql);
+        let names: Vec<_> = result.cols.iter().map(|col| &col.name).collect();
+        let connection = database.connect();
+        let statement = connection.prepare(sql).unwrap();
+        assert_eq!(names, Vec::from_iter(statement.column_names()));
+    }
+}
+
+#[test]
+fn white_space_means_what_it_does_to_sqlite() {
+    const SCHEMA: &str = "CREATE TABLE child (id REFERENCES t ON DELETE CASCADE);
+        INSERT INTO child VALUES (1)";
+    for space in [
+        "\u{a0}", "\u{85}", "\u{3000}", "\u{2028}", "\u{feff}", "\x0b", "\x0c",
+    ] {
+        for template in [
+            "_DROP TABLE t",
+            " _DROP TABLE t",
+            "DROP _TABLE t",
+            "DROP TABLE t_",
+        ] {
+            let (database, sql) = (Database::new(), template.replace('_', space));
+            let mut session = database.open_session();
+            run_script(&mut session, SCHEMA);
+            let is_valid = database.connect().prepare(&sql).is_ok();
+            run_script(&mut session, "BEGIN");
+            assert_eq!(run_sql(&mut session, &sql).is_ok(), is_valid, "{sql:?}");
+            let child_count = query_text(&mut session, "SELECT count(*) FROM child");
+            assert_eq!(child_count, "1", "{sql:?}");
+        }
+    }
+}
+
+#[test]
+fn keyword_as_a_name_does_not_change_the_kind() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(&mut session, "DELETE FROM t");
+    let sql = "WITH replace AS (SELECT 1) SELECT * FROM replace";
+    assert_eq!(
+        run_sql(&mut session, sql)
+            .unwrap()
+            .changes
+            .affected_row_count,
+        0
+    );
+    run_script(
+        &mut session,
+        "EXPLAIN SELECT 1 pragma; EXPLAIN PRAGMA table_info(t)",
+    );
+    let code = get_error_code(&mut session, "EXPLAIN PRAGMA journal_mode = OFF");
+    assert_eq!(code, "SQLITE_AUTH");
+}
+
+#[test]
+fn ignored_pragmas_return_a_row() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    for pragma in [
+        "wal_checkpoint",
+        "wal_checkpoint(TRUNCATE)",
+        "mmap_size",
+        "mmap_size = 1",
+    ] {
+        assert_eq!(query_text(&mut session, &format!("PRAGMA {pragma}")), "0");
+    }
+}
+
+#[test]
+fn auto_vacuum_applies_before_the_first_table() {
+    for (script, expected_mode) in [
+        ("PRAGMA auto_vacuum = INCREMENTAL", Some("2")),
+        ("PRAGMA main.auto_vacuum('1')", Some("1")),
+        (
+            "PRAGMA auto_vacuum = FULL; PRAGMA auto_vacuum = 2",
+            Some("2"),
+        ),
+        ("BEGIN; PRAGMA auto_vacuum = NONE; COMMIT", Some("0")),
+        ("BEGIN; PRAGMA auto_vacuum = FULL; COMMIT", None),
+    ] {
+        let database = Database::new();
+        (database.connect().execute_batch("DROP TABLE t; VACUUM")).unwrap();
+        let mut session = database.open_session();
+        let request =
+            StreamRequest::Sequence(format!("{script}; CREATE TABLE u (a)").as_str().into());
+        let result = send_request(&mut session, request, Access::ReadWrite);
+        let mode = result.map(|_| query_text(&mut session, "PRAGMA auto_vacuum"));
+        assert_eq!(mode.ok().as_deref(), expected_mode, "{script}");
+    }
 }
 
 #[test]

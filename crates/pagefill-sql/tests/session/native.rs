@@ -33,8 +33,8 @@ fn infinite_floats_and_invalid_text_round_trip() {
     let error = send_request(&mut session, request, Access::ReadOnly).unwrap_err();
     assert_eq!(error.code, "VALUE_NOT_REPRESENTABLE");
     assert_eq!(
-        query_text(&mut session, "SELECT CAST(x'61ff' AS TEXT)"),
-        "a\u{fffd}"
+        get_error_code(&mut session, "SELECT CAST(x'61ff' AS TEXT)"),
+        "VALUE_NOT_REPRESENTABLE"
     );
 }
 

@@ -111,6 +111,10 @@ fn only_state_that_no_statement_uses_counts_as_discarded() {
     ] {
         let state = find_discarded_state(&[StreamRequest::Sequence(script.into())]);
         assert_eq!(state.is_some(), is_discarded, "{script}");
+        let requests = ["PRAGMA foreign_keys = OFF", "SELECT 1", script];
+        let state = find_discarded_state(&requests.map(|sql| StreamRequest::Sequence(sql.into())));
+        let index = state.map(|state| state.request_index);
+        assert_eq!(index, is_discarded.then_some(2), "{script}");
     }
 }
 

@@ -1,0 +1,96 @@
+//! Keeps SQLite from reading an unknown double-quoted name as a string.
+//!
+//! `SQLITE_DBCONFIG_DQS_DML` would also break stored views and triggers, and each change of it
+//! expires a connection's programs. So the statement's own names get backticks, which have no such fallback.
+
+use std::borrow::Cow;
+
+use super::{
+    ParsedStatement, StatementKind, Token, is_any_keyword, list_tokens, locate_tokens, unquote_name,
+};
+
+/// Follows each requoted name. SQLite names a result column after its expression's text, with comments.
+const REQUOTED_MARKER: &str = "/*\"*/";
+
+impl<'a> ParsedStatement<'a> {
+    /// Returns the text to run in place of a query or a row write. Pass the names of its result
+    /// columns to [`restore_column_name`]. Other statements are unchanged.
+    pub fn requote_names(&self) -> Cow<'a, str> {
+        match self.kind {
+            StatementKind::Read | StatementKind::RowWrite if self.has_double_quotes() => {
+                requote_tokens(self.sql, locate_tokens(self.sql)).into()
+            }
+            _ => self.sql.into(),
+        }
+    }
+
+    /// For a schema change, whose text is stored and must stay, returns an EXPLAIN that fails for an
+    /// unknown name in the query of CREATE TABLE AS, or in the column list of CREATE INDEX.
+    ///
+    /// Views, triggers and constraints are not checked, because dumps of older schemas have such strings.
+    pub fn create_name_check(&self) -> Option<String> {
+        if self.kind != StatementKind::SchemaWrite || !self.has_double_quotes() {
+            return None;
+        }
+        let tokens = list_tokens(self.sql);
+        let is_keyword = |token: &Token, keywords| is_any_keyword(token.text, keywords);
+        let modifiers = ["CREATE", "TEMP", "TEMPORARY", "UNIQUE"];
+        let object_type = tokens.iter().find(|token| !is_keyword(token, &modifiers))?;
+        let has_query = (tokens.iter()).any(|token| token.depth == 0 && is_keyword(token, &["AS"]));
+        let sql = if is_keyword(object_type, &["TABLE"]) && has_query {
+            requote_tokens(self.sql, locate_tokens(self.sql))
+        } else if is_keyword(object_type, &["INDEX"]) {
+            let terms = locate_tokens(self.sql)
+                .skip(1)
+                .zip(&tokens)
+                .take_while(|(token, _)| !is_keyword(token, &["WHERE"]))
+                .filter(|(token, previous)| token.depth == 1 && matches!(previous.text, "(" | ","));
+            requote_tokens(self.sql, terms.map(|(token, _)| token))
+        } else {
+            return None;
+        };
+        Some(format!("EXPLAIN QUERY PLAN {sql}"))
+    }
+}
+
+fn requote_tokens<'a>(sql: &str, tokens: impl Iterator<Item = Token<'a>>) -> String {
+    let names = tokens.filter(|token| {
+        token.text.starts_with('"')
+            // An unterminated token stays a syntax error.
+            && (token.text.bytes().filter(|byte| *byte == b'"').count()).is_multiple_of(2)
+            // This is an alias, and would become a part of the name before it.
+            && !sql[..token.range.start].ends_with('`')
+    });
+    let (mut text, mut copied_length) = (String::with_capacity(2 * sql.len()), 0);
+    for name in names {
+        text += &sql[copied_length..name.range.start];
+        append_quoted_name(&mut text, name.text, "`");
+        text += REQUOTED_MARKER;
+        copied_length = name.range.end;
+    }
+    text + &sql[copied_length..]
+}
+
+fn append_quoted_name(text: &mut String, token: &str, quote: &str) {
+    let name = unquote_name(token);
+    match name.contains(quote) {
+        true => text.extend([quote, &name.replace(quote, &quote.repeat(2)), quote]),
+        false => text.extend([quote, &name, quote]),
+    }
+}
+
+/// Returns the name that a result column of [`ParsedStatement::requote_names`] has in the original statement.
+pub fn restore_column_name(name: &str) -> Cow<'_, str> {
+    if !name.contains(REQUOTED_MARKER) {
+        return name.into();
+    }
+    let (mut text, mut copied_length) = (String::new(), 0);
+    for token in locate_tokens(name) {
+        if token.text.starts_with('`') && name[token.range.end..].starts_with(REQUOTED_MARKER) {
+            text += &name[copied_length..token.range.start];
+            append_quoted_name(&mut text, token.text, "\"");
+            copied_length = token.range.end + REQUOTED_MARKER.len();
+        }
+    }
+    (text + &name[copied_length..]).into()
+}
