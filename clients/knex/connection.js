@@ -4,7 +4,8 @@
 const { createClient } = require("@libsql/client/http");
 const { PagefillError, convertError } = require("./error.js");
 const { fetchPipeline } = require("./fetch.js");
-const { classifyStatement } = require("./statement.js");
+const { fetchScript } = require("./script.js");
+const { classifyStatement, isControlStatement } = require("./statement.js");
 const { convertBinding } = require("./values.js");
 
 /**
@@ -36,6 +37,11 @@ class Connection {
    * @type {Map<string, string>}
    */
   #settings = new Map();
+  /**
+   * The running script, and the state that it has left.
+   * @type {{ sql: string, state?: import("./script.js").ScriptState } | undefined}
+   */
+  #script;
   lastInsertRowid = 0n;
 
   /** @param {import("./index.js").PagefillConnectionConfig} config */
@@ -43,12 +49,18 @@ class Connection {
     if (!/^https?:\/\//.test(url)) {
       throw new TypeError(`connection.url must be an http:// or https:// URL, not ${url}`);
     }
+    const fetchRequest = (/** @type {Request} */ request) =>
+      fetchPipeline(request, [...this.#settings.values()], timeoutMs);
     this.#client = createClient({
       url: url.replace(/\/*$/, "/"),
       authToken,
       intMode: "bigint",
-      fetch: (/** @type {Request} */ request) =>
-        fetchPipeline(request, [...this.#settings.values()], timeoutMs),
+      fetch: (/** @type {Request} */ request) => {
+        const script = this.#script;
+        return script
+          ? fetchScript(request, script.sql, fetchRequest, (state) => (script.state = state))
+          : fetchRequest(request);
+      },
     });
   }
 
@@ -68,7 +80,9 @@ class Connection {
    * @returns {Promise<void>}
    */
   exec(sql) {
-    return this.#enqueue(() => this.#sendRequest((target) => target.executeMultiple(sql), true));
+    return this.#enqueue(async () => {
+      await (isControlStatement(sql) ? this.#runStatement(sql, []) : this.#runScript(sql));
+    });
   }
 
   /**
@@ -128,6 +142,38 @@ class Connection {
   }
 
   /**
+   * @param {string} sql
+   * @returns {Promise<void>}
+   */
+  async #runScript(sql) {
+    this.#script = { sql };
+    const script = this.#script;
+    try {
+      await this.#sendRequest((target) => target.executeMultiple(sql), true);
+    } finally {
+      this.#script = undefined;
+      script.state?.settings.forEach((pragma, name) => this.#storeSetting(name, pragma));
+    }
+    const lostState = script.state?.lostState;
+    if (lostState && !this.#transaction) {
+      const description = `the script has run, but it left ${lostState}, which ended with it`;
+      throw new PagefillError("STREAM_STATE_DISCARDED", description);
+    }
+  }
+
+  /**
+   * @param {string} name
+   * @param {string} sql
+   * @returns {void}
+   */
+  #storeSetting(name, sql) {
+    // Inside a transaction, SQLite ignores the first pragma, and resets the second at its end.
+    if (!this.#transaction || !["foreign_keys", "defer_foreign_keys"].includes(name)) {
+      this.#settings.set(name, sql);
+    }
+  }
+
+  /**
    * @param {string} name
    * @param {string} sql
    * @returns {Promise<ResultSet>}
@@ -135,10 +181,7 @@ class Connection {
   async #changeSetting(name, sql) {
     if (this.#transaction) {
       const result = await this.#sendRequest((target) => target.execute(sql), false);
-      // Inside a transaction, SQLite ignores this one pragma.
-      if (name !== "foreign_keys") {
-        this.#settings.set(name, sql);
-      }
+      this.#storeSetting(name, sql);
       return result;
     }
     // Knex does not repeat a `PRAGMA foreign_keys = ON` that fails. They are on by default.
@@ -173,6 +216,11 @@ class Connection {
       const error = convertError(cause, mayCommit);
       this.#transactionError = this.#transaction?.closed ? error : undefined;
       throw error;
+    } finally {
+      // It lasts for one transaction, whose stream now has it.
+      if (this.#transaction || mayCommit) {
+        this.#settings.delete("defer_foreign_keys");
+      }
     }
   }
 }

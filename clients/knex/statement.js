@@ -9,12 +9,14 @@ const BEGIN_PATTERN =
   /^begin( deferred| immediate| exclusive| readonly)?(?: transaction(?: \w+)?)?$/;
 const COMMIT_PATTERN = /^(?:commit|end)(?: transaction(?: \w+)?)?$/;
 const ROLLBACK_PATTERN = /^rollback(?: transaction(?: \w+)?)?$/;
+const CONTROL_PATTERN = /^(?:begin|commit|end|rollback|pragma)\b[^;]*$/;
 const PRAGMA_PATTERN = /^pragma (?:\w+ \. )?(\w+) [=(]/;
-/** The pragmas that the server applies to one stream, and that outlast a transaction. */
+/** The pragmas that the server applies to one stream. */
 const SETTING_NAMES = [
   "analysis_limit",
   "automatic_index",
   "case_sensitive_like",
+  "defer_foreign_keys",
   "foreign_keys",
   "ignore_check_constraints",
   "legacy_alter_table",
@@ -69,4 +71,12 @@ function classifyStatement(sql) {
   return { type: /^select\b/.test(tokens) ? "select" : "other" };
 }
 
-module.exports = { classifyStatement };
+/**
+ * @param {string} sql
+ * @returns {boolean} Whether `sql` is one pragma, or one statement that controls a transaction.
+ */
+function isControlStatement(sql) {
+  return CONTROL_PATTERN.test(normalizeSql(sql));
+}
+
+module.exports = { SETTING_NAMES, classifyStatement, isControlStatement };

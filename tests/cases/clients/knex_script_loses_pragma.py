@@ -7,7 +7,7 @@ from support.driver_programs import run_knex
 from support.proxy import start_tenant_proxy
 from support.tenant import start_group
 
-CASES = [Case(bug=325, expected_failure=".")]
+CASES = [Case(bug=325)]
 
 PROGRAM = """
 const database = knex({ client: PagefillClient, connection: { url: process.env.URL }, useNullAsDefault: true });

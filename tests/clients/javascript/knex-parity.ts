@@ -221,6 +221,41 @@ testParity("migrations apply, fail and roll back", async (database, record) => {
   await record(database("knex_migrations_lock"));
 });
 
+async function runScript(database: Knex, sql: string): Promise<void> {
+  const connection = await database.client.acquireConnection();
+  try {
+    await connection.exec(sql);
+  } finally {
+    await database.client.releaseConnection(connection);
+  }
+}
+
+testParity("the pragmas of a script outlast it", async (database, record) => {
+  await createFamily(database);
+  for (const script of [
+    "pragma foreign_keys = off; pragma case_sensitive_like = 1; select 1",
+    "begin; pragma foreign_keys = on; pragma recursive_triggers = on; commit",
+    "pragma foreign_keys = on; select missing; pragma case_sensitive_like = 0",
+    "pragma foreign_keys = off",
+    "pragma foreign_keys = on; pragma secure_delete = fast",
+  ]) {
+    await record(runScript(database, script));
+    await record(database.raw("select 'a' like 'A' as is_match"));
+    for (const name of ["foreign_keys", "recursive_triggers", "secure_delete"]) {
+      await record(database.raw(`pragma ${name}`));
+    }
+  }
+  await database.raw("pragma defer_foreign_keys = on");
+  for (const id of [8, 9]) {
+    await record(
+      database.transaction(async (transaction) => {
+        await transaction("child").insert({ parent_id: id });
+        await transaction("parent").insert({ id });
+      }),
+    );
+  }
+});
+
 // On a file, foreign keys stay on in a migration's transaction, and this deletes the child rows.
 test("a rebuild inside a migration keeps child rows", async (context) => {
   const database = await openEmptyTenant();
@@ -254,6 +289,12 @@ test("what differs from a file is exact or an error", async (context) => {
   }
   await assert.rejects(database.raw("select 1e999"), { code: "VALUE_NOT_REPRESENTABLE" });
   await database.raw("pragma foreign_keys = off");
+  for (const sql of ["savepoint a", "create temp table parent (id)", "pragma auto_vacuum = 1"]) {
+    await assert.rejects(database.raw(sql), { code: "STREAM_STATE_DISCARDED" });
+  }
+  for (const sql of ["create temp table parent (id); select 1", "pragma foreign_keys = 0; begin"]) {
+    await assert.rejects(runScript(database, sql), { code: "STREAM_STATE_DISCARDED" });
+  }
   await assert.rejects(database.raw("-- empty"), { code: "SQL_NO_STATEMENT" });
   await assert.rejects(database.raw("[".repeat(1_000_000)), { code: "SQLITE_ERROR" });
   for (const sql of ["pragma defer_foreign_keys", "pragma journal_mode = wal", "vacuum"]) {
