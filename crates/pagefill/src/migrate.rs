@@ -2,11 +2,13 @@
 
 mod files;
 mod tenant;
+mod undo_section;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -21,6 +23,8 @@ use self::files::{Migration, read_migrations};
 use crate::admin_client::AdminOptions;
 use crate::output::{create_count_bar, print_result};
 use crate::sql_client::SqlClient;
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Args)]
 pub struct MigrateArgs {
@@ -42,6 +46,10 @@ pub struct MigrateArgs {
     /// Start no further tenant once the files have failed on this many
     #[arg(long, default_value = "10", value_name = "COUNT")]
     max_failures: NonZeroUsize,
+
+    /// Files to run whole, although a comment in them looks like the start of an undo section
+    #[arg(long, value_delimiter = ',', value_name = "FILE_NAME")]
+    no_undo_check: Vec<String>,
 
     /// Only list the files that each tenant lacks
     #[arg(long)]
@@ -78,9 +86,9 @@ fn check_patterns(flag: &str, patterns: &[Pattern], tenants: &BTreeSet<TenantNam
 
 impl MigrateArgs {
     pub async fn run(self) -> Result<()> {
-        let migrations = read_migrations(&self.directory)?;
+        let migrations = read_migrations(&self.directory, &self.no_undo_check)?;
         let client = SqlClient::new(&self.admin)?;
-        let tenants = self.select_tenants().await?;
+        let tenants = self.select_tenants(&client).await?;
         check_patterns("--canary", &self.canary, &tenants)?;
         let (mut report, tasks) = self.plan_tasks(&client, tenants, &migrations).await;
 
@@ -92,9 +100,9 @@ impl MigrateArgs {
         let has_failed_canary = (report.failed.keys()).any(|name| matches_any(&self.canary, name));
         if !self.dry_run && !has_failed_canary {
             let bar = create_count_bar("Migrating", canaries.len() + others.len());
-            if (self.run_tasks(&client, canaries, 1, &mut report, &bar)).await {
-                let max_failure_count = self.max_failures.get();
-                (self.run_tasks(&client, others, max_failure_count, &mut report, &bar)).await;
+            if (self.run_tasks(&client, &migrations, canaries, 1, &mut report, &bar)).await {
+                let max_count = self.max_failures.get();
+                (self.run_tasks(&client, &migrations, others, max_count, &mut report, &bar)).await;
             }
         }
         print_result(self.admin.json, json!(report), self.format_report(&report))?;
@@ -107,15 +115,18 @@ impl MigrateArgs {
     }
 
     /// Plain names need no list, and so no admin token.
-    async fn select_tenants(&self) -> Result<BTreeSet<TenantName>> {
+    async fn select_tenants(&self, client: &SqlClient<'_>) -> Result<BTreeSet<TenantName>> {
         let names = self.tenant.iter().map(|pattern| pattern.as_str().parse());
         if let Ok(names) = names.collect::<Result<BTreeSet<_>, _>>()
             && !names.is_empty()
         {
             return Ok(names);
         }
-        let entries: Vec<pagefill_cluster::TenantListEntry> =
-            self.admin.get_json(&["tenants"]).await?;
+        let entries: Vec<pagefill_cluster::TenantListEntry> = (client
+            .call_admin(LIST_TIMEOUT, async |admin| {
+                admin.get_json(&["tenants"]).await
+            }))
+        .await?;
         let mut names = BTreeSet::from_iter(entries.iter().map(|entry| entry.get_name().clone()));
         check_patterns("--tenant", &self.tenant, &names)?;
         names.retain(|name| self.tenant.is_empty() || matches_any(&self.tenant, name));
@@ -153,24 +164,22 @@ impl MigrateArgs {
     }
 
     /// Returns whether all of `tasks` have succeeded.
-    async fn run_tasks(
+    async fn run_tasks<'a>(
         &self,
         client: &SqlClient<'_>,
-        tasks: Vec<Task<'_>>,
+        migrations: &'a [Migration],
+        tasks: Vec<Task<'a>>,
         max_failure_count: usize,
         report: &mut Report<'_>,
         bar: &ProgressBar,
     ) -> bool {
         let failures = RefCell::new(BTreeMap::new());
-        let migrate_tenant = async |name: &TenantName, migrations: Vec<&Migration>| {
-            for migration in migrations {
-                tenant::apply_migration(async || client.connect(name).await, migration).await?;
-            }
-            anyhow::Ok(())
+        let migrate_tenant = async |name: &TenantName, pending| {
+            tenant::apply_migrations(async || client.connect(name).await, migrations, pending).await
         };
         let mut results = stream::iter(tasks)
             .take_while(|_| future::ready(failures.borrow().len() < max_failure_count))
-            .map(async |(name, migrations)| (migrate_tenant(&name, migrations).await, name))
+            .map(async |(name, pending)| (migrate_tenant(&name, pending).await, name))
             .buffer_unordered(self.jobs.get())
             .boxed_local();
         while let Some((result, name)) = results.next().await {

@@ -13,7 +13,15 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Unlike `println!`, does not panic in `pagefill ... | head`.
 pub fn print_line(line: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{line}") {
+    ignore_broken_pipe(writeln!(io::stdout(), "{line}"))
+}
+
+pub fn print_bytes(bytes: &[u8]) -> Result<()> {
+    ignore_broken_pipe(io::stdout().write_all(bytes))
+}
+
+fn ignore_broken_pipe(result: io::Result<()>) -> Result<()> {
+    match result {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }

@@ -1,6 +1,7 @@
 //! `pagefill shell`.
 
 mod format;
+mod input;
 mod session;
 
 use std::io::{self, IsTerminal};
@@ -95,7 +96,7 @@ impl ShellArgs {
             // A paste or an entry of the history has several lines.
             let run_text = async {
                 for line in text.lines() {
-                    session.run_line(line).await?;
+                    session.run_line(&format!("{line}\n")).await?;
                 }
                 Ok(())
             };
@@ -106,10 +107,10 @@ impl ShellArgs {
                 }
             };
             if let Err(error) = result {
-                session.pending_sql.clear();
+                session.pending_sql.take_text();
                 eprintln!("error: {error:#}");
             }
-            if session.pending_sql.trim().is_empty() {
+            if session.pending_sql.is_blank() {
                 editor.add_history_entry(std::mem::take(&mut entry).trim())?;
                 _ = history_path
                     .as_ref()

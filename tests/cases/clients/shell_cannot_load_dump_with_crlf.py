@@ -5,7 +5,7 @@ The shell reads CRLF as LF. The dump's UPDATE of sqlite_schema would restore it,
 
 from harness import BINARY, BugFound, Case, Cluster, run_case
 
-CASES = [Case(expected_failure=r"expected the dump to load, got .*SQLITE_AUTH")]
+CASES = [Case()]
 
 
 def check_dump(cluster: Cluster, is_control: bool) -> str:

@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.sql_tools import apply_migration, run_shell
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=331, flags="migrate", expected_failure="."), Case(bug=331, flags="shell", expected_failure=".")]
+CASES = [Case(bug=331, flags="migrate"), Case(bug=331, flags="shell")]
 
 SCRIPT = "PRAGMA auto_vacuum = INCREMENTAL;\nCREATE TABLE events(body TEXT);\n"
 

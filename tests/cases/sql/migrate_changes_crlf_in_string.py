@@ -9,7 +9,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.sql_tools import apply_migration
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=330, expected_failure=".")]
+CASES = [Case(bug=330)]
 
 TEMPLATE = "BEGIN:VCALENDAR\r\nEND:VCALENDAR"
 

@@ -11,9 +11,9 @@ from support.sql_tools import apply_migration
 from support.tenant import start_tenant_server
 
 CASES = [
-    Case(bug=327, flags="micrate", expected_failure="."),
-    Case(bug=327, flags="annotated", expected_failure="."),
-    Case(bug=327, flags="rollback", expected_failure="."),
+    Case(bug=327, flags="micrate"),
+    Case(bug=327, flags="annotated"),
+    Case(bug=327, flags="rollback"),
 ]
 
 SECTION_COMMENTS = {

@@ -11,7 +11,7 @@ from support.drizzle import apply_schema
 from support.sql_tools import run_migrate
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=329, expected_failure=".")]
+CASES = [Case(bug=329)]
 
 RESOURCES = Resources(cores=1)
 

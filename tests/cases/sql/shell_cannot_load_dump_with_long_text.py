@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.sql_tools import run_shell
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=412, expected_failure=".")]
+CASES = [Case(bug=412)]
 
 RESOURCES = Resources(seconds=120, cores=1)
 

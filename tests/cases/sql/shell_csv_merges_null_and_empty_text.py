@@ -7,7 +7,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.sql_tools import run_shell
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=416, expected_failure=".")]
+CASES = [Case(bug=416)]
 
 
 def check_fields(cluster: Cluster, is_control: bool) -> str:

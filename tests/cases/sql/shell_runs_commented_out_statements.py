@@ -12,7 +12,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.sql_tools import run_shell
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=326, flags="delete", expected_failure="."), Case(bug=326, flags="quit", expected_failure=".")]
+CASES = [Case(bug=326, flags="delete"), Case(bug=326, flags="quit")]
 
 
 def check_comment(cluster: Cluster, is_control: bool) -> str:

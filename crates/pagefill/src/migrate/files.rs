@@ -4,6 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
+use pagefill_hrana::pragma::PragmaKind;
+
+use super::undo_section::find_undo_section;
 
 pub struct Migration {
     pub version: i64,
@@ -12,6 +15,8 @@ pub struct Migration {
     /// These have no effect inside a transaction, so they precede it.
     pub leading_statements: Vec<Statement>,
     pub statements: Vec<Statement>,
+    /// The mode that `leading_statements` must result in, if they set one.
+    pub auto_vacuum_mode: Option<i64>,
 }
 
 pub struct Statement {
@@ -19,8 +24,9 @@ pub struct Statement {
     pub line_number: usize,
 }
 
-/// Returns the migrations in the order of their numbers.
-pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
+/// Returns the migrations in the order of their numbers. The files `unchecked_names` are not searched
+/// for an undo section.
+pub fn read_migrations(directory: &Path, unchecked_names: &[String]) -> Result<Vec<Migration>> {
     let describe_failure = || format!("cannot read {}", directory.display());
     let mut migrations = Vec::new();
     for entry in directory.read_dir().with_context(describe_failure)? {
@@ -28,7 +34,9 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
         let file_name = entry.file_name().to_string_lossy().into_owned();
         let name = file_name.to_ascii_lowercase();
         if name.ends_with(".sql") && !name.ends_with(".down.sql") && !name.starts_with('.') {
-            let read_migration = || parse_migration(file_name, std::fs::read(entry.path())?);
+            let checks_comments = !unchecked_names.contains(&file_name);
+            let read_migration =
+                || parse_migration(file_name, std::fs::read(entry.path())?, checks_comments);
             migrations.push(read_migration().with_context(|| entry.path().display().to_string())?);
         }
     }
@@ -49,7 +57,11 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
     Ok(migrations)
 }
 
-fn parse_migration(file_name: String, contents: Vec<u8>) -> Result<Migration> {
+fn parse_migration(
+    file_name: String,
+    contents: Vec<u8>,
+    checks_comments: bool,
+) -> Result<Migration> {
     let name = file_name.trim_start_matches(['V', 'v']);
     let mut digits = name.split(|character: char| !character.is_ascii_digit());
     let version = (digits.next().and_then(|digits| digits.parse().ok()))
@@ -57,60 +69,75 @@ fn parse_migration(file_name: String, contents: Vec<u8>) -> Result<Migration> {
     let text = (String::from_utf8(contents).ok())
         .filter(|text| !text.contains('\0'))
         .context("the file is not UTF-8 text")?;
-    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
-    for (line_number, line) in (1..).zip(text.lines()) {
-        ensure!(
-            !starts_undo_section(line),
-            "line {line_number} starts a section that undoes the migration, which would run too; remove it"
-        );
-    }
+    let text = text.trim_start_matches('\u{feff}');
 
-    let (mut offset, mut line_number) = (0, 1);
-    let statements = Vec::from_iter(parse_statements(&text).map(|statement| {
-        let start = statement.sql.as_ptr().addr() - text.as_ptr().addr();
+    let get_offset = |part: &str| part.as_ptr().addr() - text.as_ptr().addr();
+    let (mut offset, mut end, mut line_number, mut gaps) = (0, 0, 1, Vec::new());
+    let statements = Vec::from_iter(parse_statements(text).map(|statement| {
+        let start = get_offset(statement.sql);
         line_number += text[offset..start].matches('\n').count();
-        offset = start;
+        gaps.push(end..start);
+        (offset, end) = (start, start + statement.sql.len());
         (statement, line_number)
     }));
+    // Comments that only the file's COMMIT follows start nothing.
+    let last_index = (statements.iter()).rposition(|located| {
+        !located.0.kind.is_transaction_control() && !sets_foreign_keys(located)
+    });
+    gaps.truncate(last_index.map_or(0, |index| index + 1));
+    if checks_comments && let Some(offset) = find_undo_section(text, &gaps) {
+        bail!(
+            "line {} starts a section that undoes the migration, which would run too; remove it, \
+             or pass --no-undo-check {file_name} if the whole file should run",
+            1 + text[..offset].matches('\n').count()
+        );
+    }
     let (leading_statements, statements) = split_at_transaction(&statements)?;
-    let copy_statements = |statements: &[Located]| {
-        Vec::from_iter(statements.iter().map(|(statement, line_number)| Statement {
-            sql: statement.sql.to_owned(),
-            line_number: *line_number,
-        }))
-    };
+    let mut auto_vacuum_pragmas = leading_statements.iter().filter(|s| sets_auto_vacuum(s));
+    let auto_vacuum_mode = (auto_vacuum_pragmas.next_back())
+        .map(|(statement, line_number)| {
+            parse_auto_vacuum_mode(statement.sql).with_context(|| format!("line {line_number}"))
+        })
+        .transpose()?;
     Ok(Migration {
         version,
         file_name,
         checksum: format!(
             "{:016x}",
-            xxhash_rust::xxh3::xxh3_64(text.trim().as_bytes())
+            xxhash_rust::xxh3::xxh3_64(text.replace("\r\n", "\n").trim().as_bytes())
         ),
         leading_statements: copy_statements(leading_statements),
         statements: copy_statements(statements),
+        auto_vacuum_mode,
     })
 }
 
-/// Other tools keep the statements that undo a migration in its file, after such a comment.
-fn starts_undo_section(line: &str) -> bool {
-    let line = line.trim().to_ascii_lowercase();
-    let words = line.split(|character: char| !character.is_ascii_alphabetic());
-    line.starts_with(['-', '/'])
-        && matches!(
-            Vec::from_iter(words.filter(|word| !word.is_empty()))[..],
-            ["down" | "downs" | "undo" | "rollback" | "revert"]
-                | ["down", "migration"]
-                | ["migrate" | "migration" | "goose", "down", ..]
-                | ["create", "above", "drop", "below"]
-        )
+/// In the result, an unknown double-quoted name is an error.
+fn copy_statements(statements: &[Located]) -> Vec<Statement> {
+    Vec::from_iter(statements.iter().flat_map(|&(statement, line_number)| {
+        let texts = (statement.create_name_check().into_iter())
+            .chain([statement.requote_names().into_owned()]);
+        texts.map(move |sql| Statement { sql, line_number })
+    }))
+}
+
+/// Returns the mode that the pragma `sql` gives a new database.
+fn parse_auto_vacuum_mode(sql: &str) -> rusqlite::Result<i64> {
+    let connection = rusqlite::Connection::open_in_memory()?;
+    connection.execute_batch(sql)?;
+    connection.pragma_query_value(None, "auto_vacuum", |row| row.get(0))
 }
 
 /// A statement and its line number.
 type Located<'a> = (ParsedStatement<'a>, usize);
 
 fn sets_foreign_keys((statement, _): &Located) -> bool {
-    use pagefill_hrana::pragma::PragmaKind::Setting;
-    let (name, kind) = ("foreign_keys", Setting);
+    let (name, kind) = ("foreign_keys", PragmaKind::Setting);
+    statement.kind == StatementKind::Pragma { name, kind }
+}
+
+fn sets_auto_vacuum((statement, _): &Located) -> bool {
+    let (name, kind) = ("auto_vacuum", PragmaKind::Write);
     statement.kind == StatementKind::Pragma { name, kind }
 }
 
@@ -118,14 +145,14 @@ fn sets_foreign_keys((statement, _): &Located) -> bool {
 fn split_at_transaction<'a>(
     statements: &'a [Located<'a>],
 ) -> Result<(&'a [Located<'a>], &'a [Located<'a>])> {
+    let is_leading = |located: &&Located| sets_foreign_keys(located) || sets_auto_vacuum(located);
+    let (leading, mut body) = statements.split_at(statements.iter().take_while(is_leading).count());
     // A repeat of VACUUM changes nothing, so it needs no transaction.
-    if let [(statement, _)] = statements
+    if let [(statement, _)] = body
         && statement.kind == StatementKind::Vacuum
     {
         return Ok((statements, &[]));
     }
-    let leading_count = statements.iter().take_while(|s| sets_foreign_keys(s));
-    let (leading, mut body) = statements.split_at(leading_count.count());
     // The connection ends with the file.
     while let [rest @ .., last] = body
         && sets_foreign_keys(last)
@@ -148,6 +175,9 @@ fn split_at_transaction<'a>(
             _ if sets_foreign_keys(located) => {
                 "PRAGMA foreign_keys has no effect inside a transaction; put it first or last"
             }
+            _ if sets_auto_vacuum(located) => {
+                "PRAGMA auto_vacuum must precede the other statements"
+            }
             _ => continue,
         };
         bail!("line {line_number}: {problem}");
@@ -160,7 +190,7 @@ mod tests {
     use super::*;
 
     fn parse_text(text: &str) -> Result<Migration> {
-        parse_migration("V012__name.sql".to_owned(), text.into())
+        parse_migration("V012__name.sql".to_owned(), text.into(), true)
     }
 
     #[test]
@@ -173,8 +203,33 @@ mod tests {
         let statements = migration.statements.iter();
         assert_eq!(
             Vec::from_iter(statements.map(|item| (item.sql.as_str(), item.line_number))),
-            [("SELECT\n1", 4), ("SELECT 2", 6)]
+            [("SELECT\r\n1", 4), ("SELECT 2", 6)]
         );
+    }
+
+    #[test]
+    fn undo_section_is_found_by_any_heading_before_a_statement() {
+        for comment in [
+            "-- +micrate Down",
+            "-- DOWN (rollback)",
+            "-- Down: drop the archive and its indexes",
+            "/*\n * ==== Roll back ====\n */",
+            "-- //@UNDO",
+            "-- migrate_down",
+            "-- Run the following statements to revert it",
+        ] {
+            let text = format!("SELECT 1;\n{comment}\nDROP TABLE t");
+            assert!(parse_text(&text).is_err(), "{comment}");
+            assert!(parse_migration("1.sql".to_owned(), text.into(), false).is_ok());
+        }
+        for text in [
+            "INSERT INTO menu VALUES ('Edit\n-- Undo\n'); SELECT 1",
+            "BEGIN; SELECT 1;\n-- Rollback:\n-- DROP TABLE t;\nCOMMIT",
+            "-- Revert the new prices\nSELECT 1",
+            "SELECT 1;\n-- Create undo_log\n-- Round each price down to cents\nSELECT 2",
+        ] {
+            assert!(parse_text(text).is_ok(), "{text}");
+        }
     }
 
     #[test]
@@ -186,7 +241,15 @@ mod tests {
             ("SELECT 1; VACUUM", "file of its own"),
             ("SELECT 1;\n-- migrate:down\nDROP TABLE t", "line 2 starts"),
             ("-- download\n--- !Downs\nDROP TABLE t", "line 2 starts"),
-            ("---- create above / drop below ----", "line 1 starts"),
+            (
+                "---- create above / drop below ----\nDROP TABLE t",
+                "line 1 starts",
+            ),
+            (
+                "-- +goose Up\n-- +goose Down all\nDROP TABLE t",
+                "line 2 starts",
+            ),
+            ("SELECT 1; PRAGMA auto_vacuum = 1", "must precede"),
             ("S\0E\0", "not UTF-8"),
         ] {
             let message = parse_text(text).err().unwrap().to_string();

@@ -1,5 +1,5 @@
 //! Applies migrations to one tenant. A file's transaction also inserts its number into a table, so
-//! it commits at most once, even beside another run.
+//! it commits at most once, even beside another run, and only if the earlier files' numbers are there.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -45,6 +45,13 @@ pub async fn list_pending(
     migrations: &[Migration],
 ) -> Result<Vec<&Migration>> {
     let checksums = retry_operation(async || Ok(read_checksums(&mut connection).await?)).await?;
+    select_pending(&checksums, migrations)
+}
+
+fn select_pending<'a>(
+    checksums: &HashMap<i64, String>,
+    migrations: &'a [Migration],
+) -> Result<Vec<&'a Migration>> {
     let mut pending = Vec::new();
     for migration in migrations {
         match checksums.get(&migration.version) {
@@ -65,31 +72,53 @@ fn check_unchanged(migration: &Migration, checksum: &str) -> Result<()> {
     Ok(())
 }
 
+/// Applies `pending`, which are some of `migrations`, and any others that the tenant turns out to lack.
 /// `connect` returns a new connection, so that no file's pragmas reach the next.
-pub async fn apply_migration(
+pub async fn apply_migrations<'a>(
     connect: impl AsyncFn() -> Result<Connection>,
-    migration: &Migration,
+    migrations: &'a [Migration],
+    mut pending: Vec<&'a Migration>,
 ) -> Result<()> {
-    retry_operation(async || {
-        let Err(error) = run_statements(connect().await?, migration).await else {
-            return Ok(());
-        };
-        // Another run may have applied it, or this one did and lost the response.
-        let checksums = read_checksums(&mut connect().await?).await;
-        match checksums.unwrap_or_default().get(&migration.version) {
-            Some(checksum) => check_unchanged(migration, checksum),
-            None => Err(error),
-        }
-    })
-    .await
+    while let Some(&migration) = pending.first() {
+        pending = retry_operation(async || {
+            let Err(error) = run_statements(connect().await?, migration, migrations).await else {
+                return Ok(pending[1..].to_vec());
+            };
+            // Another run may have applied it, this one did and lost the response, or a restore has
+            // removed earlier files.
+            let Ok(checksums) = read_checksums(&mut connect().await?).await else {
+                return Err(error);
+            };
+            let pending = select_pending(&checksums, migrations)?;
+            match pending.first() {
+                Some(first) if first.version == migration.version => Err(error),
+                _ => Ok(pending),
+            }
+        })
+        .await?;
+    }
+    Ok(())
 }
 
-async fn run_statements(mut connection: Connection, migration: &Migration) -> Result<()> {
+async fn run_statements(
+    mut connection: Connection,
+    migration: &Migration,
+    migrations: &[Migration],
+) -> Result<()> {
     let name = &migration.file_name;
     for statement in &migration.leading_statements {
         (connection.execute(&statement.sql, ()).await)
             .with_context(|| format!("{name}, line {}", statement.line_number))?;
     }
+    if let Some(expected_mode) = migration.auto_vacuum_mode {
+        let result = connection.execute("PRAGMA auto_vacuum", ()).await?;
+        ensure!(
+            result.rows[0].get::<i64>(0)? == expected_mode,
+            "{name}: the tenant has tables, so PRAGMA auto_vacuum needs a file that has only it and VACUUM"
+        );
+    }
+    let versions = migrations.iter().map(|other| other.version);
+    let earlier_versions = Vec::from_iter(versions.filter(|version| *version < migration.version));
     let columns = "version INTEGER PRIMARY KEY, name TEXT NOT NULL, checksum TEXT NOT NULL, \
                    applied_at TEXT NOT NULL";
     let bookkeeping = [
@@ -98,11 +127,16 @@ async fn run_statements(mut connection: Connection, migration: &Migration) -> Re
             (),
         ),
         Statement::new(
-            &format!("INSERT INTO {TABLE} VALUES (?, ?, ?, strftime('%FT%TZ'))"),
+            // If an earlier file is missing, this violates NOT NULL.
+            &format!(
+                "INSERT INTO {TABLE} VALUES (?, ?, ?, (SELECT strftime('%FT%TZ') WHERE NOT EXISTS \
+                 (SELECT 1 FROM json_each(?) WHERE value NOT IN (SELECT version FROM {TABLE}))))"
+            ),
             params![
                 migration.version,
                 name.as_str(),
-                migration.checksum.as_str()
+                migration.checksum.as_str(),
+                serde_json::to_string(&earlier_versions)?
             ],
         ),
     ];

@@ -1,6 +1,5 @@
 //! Runs the lines of a shell: SQL, and commands that start with a period.
 
-use std::ffi::CString;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::time::Instant;
@@ -8,10 +7,11 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
 use pagefill_client::Connection;
-use pagefill_hrana::lexer::{split_statements, split_tokens, unquote_name};
+use pagefill_hrana::lexer::{parse_statements, unquote_name};
 
 use super::format::{Mode, format_result};
-use crate::output::print_line;
+use super::input::PendingSql;
+use crate::output::{print_bytes, print_line};
 
 const HELP: &str = "\
 .dump                 Print the tenant's committed state as SQL
@@ -26,17 +26,10 @@ const MAX_READ_DEPTH: usize = 16;
 pub struct Session {
     pub connection: Connection,
     pub mode: Mode,
-    /// The lines of a statement that has not ended yet.
-    pub pending_sql: String,
+    pub pending_sql: PendingSql,
     pub has_quit: bool,
     has_timer: bool,
     read_depth: usize,
-}
-
-fn is_complete(sql: &str) -> Result<bool> {
-    let sql = CString::new(sql).context("the SQL contains a NUL character")?;
-    // SAFETY: `sql` is a C string.
-    Ok(unsafe { rusqlite::ffi::sqlite3_complete(sql.as_ptr()) } != 0)
 }
 
 impl Session {
@@ -44,32 +37,36 @@ impl Session {
         Self {
             connection,
             mode,
-            pending_sql: String::new(),
+            pending_sql: PendingSql::default(),
             has_quit: false,
             has_timer: false,
             read_depth: 0,
         }
     }
 
+    /// `line` includes its line end, if it has one.
     pub async fn run_line(&mut self, line: &str) -> Result<()> {
-        if line.trim_start().starts_with('.') && split_tokens(&self.pending_sql).next().is_none() {
-            self.pending_sql.clear();
+        if line.trim_start().starts_with('.') && self.pending_sql.is_blank() {
+            self.pending_sql.take_text();
             return self.run_command(line.trim()).await;
         }
-        self.pending_sql.extend([line, "\n"]);
-        if line.contains(';') && is_complete(&self.pending_sql)? {
+        if self.pending_sql.add_line(line)? {
             self.run_pending_sql().await?;
         }
         Ok(())
     }
 
     /// Stops at the first failure, so that no statement runs without an earlier one.
-    pub async fn run_lines(&mut self, reader: impl BufRead) -> Result<()> {
+    pub async fn run_lines(&mut self, mut reader: impl BufRead) -> Result<()> {
         let mut line_number = 0;
-        for line in reader.lines() {
+        loop {
+            let mut line = String::new();
+            let result = reader.read_line(&mut line);
+            if result.with_context(|| format!("line {}", line_number + 1))? == 0 {
+                break;
+            }
             line_number += 1;
             let describe_line = || format!("line {line_number}");
-            let line = line.with_context(describe_line)?;
             let line = line
                 .strip_prefix('\u{feff}')
                 .filter(|_| line_number == 1)
@@ -83,12 +80,16 @@ impl Session {
     }
 
     async fn run_pending_sql(&mut self) -> Result<()> {
-        for sql in split_statements(&std::mem::take(&mut self.pending_sql)) {
+        for statement in parse_statements(&self.pending_sql.take_text()) {
             let started_at = Instant::now();
-            let result = self.connection.execute(sql.trim_end(), ()).await?;
+            if let Some(sql) = statement.create_name_check() {
+                self.connection.execute(&sql, ()).await?;
+            }
+            let sql = statement.requote_names();
+            let result = self.connection.execute(sql.trim_ascii_end(), ()).await?;
             let duration = started_at.elapsed();
             if !result.columns.is_empty() {
-                print_line(format_result(&result, self.mode)?)?;
+                print_bytes(&format_result(&result, self.mode))?;
             }
             if self.has_timer {
                 eprintln!("{duration:.1?}");

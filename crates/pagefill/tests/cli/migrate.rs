@@ -112,3 +112,32 @@ async fn changed_file_and_wrong_selection_are_refused() {
         "n\n0\n"
     );
 }
+
+#[tokio::test]
+async fn file_waits_for_an_earlier_one_that_the_tenant_has_lost() {
+    let service = start_service(1, 0).await;
+    // The first run of this file leaves the state of a restore between two files.
+    let sql = "DELETE FROM _pagefill_migrations WHERE version = 2 AND (SELECT n FROM runs) = 1";
+    write_file(&service, "2.sql", INCREMENT);
+    write_file(&service, "3.sql", sql);
+    write_file(&service, "4.sql", "UPDATE runs SET n = n * 10");
+    expect_success(build_migrate(&service, &[])).await;
+    let output = run_sql(&service, TENANT, "SELECT n FROM runs").await;
+    assert_eq!(output, "n\n20\n");
+}
+
+#[tokio::test]
+async fn auto_vacuum_applies_or_its_file_fails() {
+    let service = start_service(1, 1).await;
+    let sql = format!("PRAGMA auto_vacuum = FULL; {CREATION}");
+    write_file(&service, "1_create.sql", &sql);
+    let report = expect_failed_report(build_migrate(&service, &["--canary", "t1"])).await;
+    assert_eq!(report["migrated"], json!(["t1"]));
+    let error = report["failed"][TENANT].as_str().unwrap();
+    assert!(error.contains("the tenant has tables"), "{error}");
+    let read_mode = async || run_sql(&service, "t1", "PRAGMA auto_vacuum").await;
+    assert_eq!(read_mode().await, "auto_vacuum\n1\n");
+    write_file(&service, "2.sql", "PRAGMA auto_vacuum = NONE; VACUUM");
+    expect_success(build_migrate(&service, &["--tenant", "t1"])).await;
+    assert_eq!(read_mode().await, "auto_vacuum\n0\n");
+}

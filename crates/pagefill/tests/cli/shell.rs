@@ -62,3 +62,18 @@ async fn script_stops_at_a_failure_and_reports_a_transaction_left_open() {
     let command = build_shell(&service, TENANT, &["SELECT count(*) AS n FROM t"]);
     assert_eq!(expect_success(command).await, "n\n0\n");
 }
+
+#[tokio::test]
+async fn unknown_quoted_name_is_an_error_and_csv_distinguishes_null() {
+    let service = Service::start(1, &[]).await;
+    for sql in [
+        r#"DELETE FROM t WHERE "missing" != 1"#,
+        r#"CREATE TABLE u AS SELECT "missing" FROM t"#,
+    ] {
+        let command = build_shell(&service, TENANT, &[sql]);
+        expect_failure(command, "no such column: missing").await;
+    }
+    let sql = r#"SELECT max("id") FROM t UNION ALL VALUES (''), ('"')"#;
+    let output = expect_success(build_shell(&service, TENANT, &["--mode", "csv", sql])).await;
+    assert_eq!(output, "\"max(\"\"id\"\")\"\n\n\"\"\n\"\"\"\"\n");
+}
