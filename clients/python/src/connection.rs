@@ -76,9 +76,34 @@ struct CoreGuard {
     session: Arc<Session>,
 }
 
+impl CoreGuard {
+    fn publish_status(&self) {
+        *self.session.status.lock().unwrap() = Status::read(self.core.as_ref());
+    }
+}
+
 impl Drop for CoreGuard {
     fn drop(&mut self) {
-        *self.session.status.lock().unwrap() = Status::read(self.core.as_ref());
+        self.publish_status();
+    }
+}
+
+/// Keeps the connection locked from one chunk of an `executemany` to the next.
+#[pyclass(frozen)]
+#[derive(Default)]
+pub struct ChunkLock {
+    guard: Arc<Mutex<Option<CoreGuard>>>,
+}
+
+#[pymethods]
+impl ChunkLock {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn release(&self) {
+        self.guard.lock().unwrap().take();
     }
 }
 
@@ -287,22 +312,34 @@ impl Connection {
     /// iterator raises an exception, the sets before it still run, as in `sqlite3`.
     fn execute_many(
         &self,
-        py: Python<'_>,
         statement: &Statement,
         iterator: &Bound<'_, PyIterator>,
         isolation_level: Option<String>,
         completed_count: usize,
         returns_rows: bool,
+        chunk_lock: Option<&ChunkLock>,
     ) -> PyResult<Py<PyAny>> {
-        let mut chunk = Vec::new();
+        let (py, mut chunk) = (iterator.py(), Vec::new());
         let is_last = collect_chunk(
             statement,
             iterator,
             &mut chunk,
             self.get_session(py)?.get_id(),
         );
-        let sql = statement.sql.clone();
-        run_call!(self, py, |core| {
+        let (sql, session) = (statement.sql.clone(), self.get_session(py)?);
+        let lock = session.clone().lock();
+        let retained_guard = chunk_lock
+            .map(|lock| lock.guard.clone())
+            .unwrap_or_default();
+        let operation = Box::pin(async move {
+            let previous_guard = retained_guard.lock().unwrap().take();
+            let mut guard = match previous_guard {
+                Some(guard) => guard,
+                None => lock.await,
+            };
+            let Some(core) = guard.core.as_mut() else {
+                return Ok(Output::Closed);
+            };
             let has_begun = begin_implicitly(core, isolation_level.as_deref());
             let (set_count, is_autocommit) = (chunk.len(), !core.is_in_transaction());
             let result = match returns_rows {
@@ -315,7 +352,11 @@ impl Connection {
                 }
             };
             match result {
-                Ok(result) => Ok(Output::Chunk(result, set_count, is_last)),
+                Ok(result) => {
+                    guard.publish_status();
+                    *retained_guard.lock().unwrap() = Some(guard);
+                    Ok(Output::Chunk(result, set_count, is_last))
+                }
                 Err(error) => {
                     if has_begun {
                         undo_implicit_begin(core, &sql, &error).await;
@@ -323,7 +364,8 @@ impl Connection {
                     Err(error.after_statements(completed_count, is_autocommit))
                 }
             }
-        })
+        });
+        run_operation(py, &session, operation)
     }
 
     fn execute_script(
@@ -333,10 +375,14 @@ impl Connection {
         commits_first: bool,
     ) -> PyResult<Py<PyAny>> {
         run_call!(self, py, |core| {
+            let commits_first = commits_first && core.is_in_transaction();
             if commits_first {
                 core.commit().await?;
             }
-            core.execute_script(&sql).await.map(|()| Output::None)
+            match core.execute_script(&sql).await {
+                Err(error) if commits_first => Err(error.after_possible_commit()),
+                result => result.map(|()| Output::None),
+            }
         })
     }
 

@@ -10,7 +10,7 @@ mod values;
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
-    use crate::connection::Connection;
+    use crate::connection::{ChunkLock, Connection};
     #[pymodule_export]
     use crate::operation::Task;
     #[pymodule_export]

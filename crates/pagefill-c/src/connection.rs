@@ -38,6 +38,8 @@ pub struct Connection {
     pub hook_names: HashSet<&'static str>,
     /// The value of `SQLITE_DBCONFIG_ENABLE_FKEY` that the server has been sent.
     has_foreign_keys: bool,
+    /// The error of the COMMIT that has ended a lost transaction, until a ROLLBACK or the next transaction.
+    commit_error: Option<Error>,
 }
 
 /// Reads an option of `sqlite3_db_config`, after setting it unless `new_value` is -1.
@@ -62,6 +64,7 @@ impl Connection {
             changes: Some(0),
             total_changes: Some(0),
             is_rowid_stale: false,
+            commit_error: None,
             local_names: HashSet::new(),
             hook_names: HashSet::new(),
             // SAFETY: `database` is open.
@@ -99,7 +102,35 @@ impl Connection {
         Ok(description)
     }
 
+    /// As in SQLite, a COMMIT that fails with a rollback has ended its transaction. Some frameworks send no
+    /// ROLLBACK after it, and others discard a connection whose ROLLBACK fails.
     pub fn execute_statement(
+        &mut self,
+        statement: &ParsedStatement,
+        arguments: Vec<Value>,
+    ) -> Result<QueryResult> {
+        let is_end = statement.kind == StatementKind::End;
+        if self.is_in_transaction() {
+            self.commit_error = None;
+        } else if is_end && let Some(error) = self.commit_error.clone() {
+            if !statement.is_full_rollback() {
+                return Err(error);
+            }
+            self.commit_error = None;
+            return Ok(QueryResult::default());
+        }
+        match self.send_statement(statement, arguments) {
+            Err(error) if is_end && self.remote.has_lost_transaction() => {
+                self.check_statement(statement)?;
+                self.executor.block_on(self.remote.rollback());
+                self.descriptions.clear();
+                Err(self.commit_error.insert(error.after_rollback()).clone())
+            }
+            result => result,
+        }
+    }
+
+    fn send_statement(
         &mut self,
         statement: &ParsedStatement,
         arguments: Vec<Value>,

@@ -24,6 +24,14 @@ impl Error {
         Self::new(ffi::SQLITE_ERROR, message)
     }
 
+    /// Returns the error of a COMMIT that has ended its transaction, which SQLITE_BUSY would deny.
+    pub fn after_rollback(self) -> Self {
+        match self.code & 0xff {
+            ffi::SQLITE_BUSY => Self::new(ffi::SQLITE_ABORT_ROLLBACK, self.message),
+            _ => self,
+        }
+    }
+
     /// Makes this the error of `database`, and returns the code that its settings call for.
     pub unsafe fn report(self, database: *mut ffi::sqlite3) -> c_int {
         let message = CString::new(self.message.replace('\0', "")).unwrap_or_default();
@@ -47,17 +55,35 @@ impl Error {
 
 impl From<pagefill_client::Error> for Error {
     fn from(error: pagefill_client::Error) -> Self {
+        // Programs repeat after these two codes, so only a call that has applied nothing returns them.
+        if matches!(
+            error.kind(),
+            ErrorKind::Busy | ErrorKind::TransactionAborted
+        ) && !error.is_retryable()
+        {
+            let message = format!("{error}; earlier statements of the script may have committed");
+            return Self::new(ffi::SQLITE_ERROR, message);
+        }
         if let Some(code) = error.raw_code() {
             return Self::new(code, error.message());
         }
-        // Programs repeat after SQLITE_BUSY, so only a call that has applied nothing returns it.
         let code = match error.kind() {
+            // Frameworks repeat a statement whose message has certain phrases, and a cause can quote
+            // a load balancer.
+            ErrorKind::OutcomeUnknown => {
+                let cause = CString::new(error.to_string()).unwrap_or_default();
+                // SAFETY: the format takes one C string.
+                unsafe { ffi::sqlite3_log(ffi::SQLITE_IOERR, c"%s".as_ptr(), cause.as_ptr()) };
+                let message =
+                    "OUTCOME_UNKNOWN: the commit may have been applied; read before you repeat it";
+                return Self::new(ffi::SQLITE_IOERR, message);
+            }
             ErrorKind::TransactionAborted => ffi::SQLITE_ABORT_ROLLBACK,
             _ if error.is_retryable() => ffi::SQLITE_BUSY,
             ErrorKind::Unauthorized => ffi::SQLITE_AUTH,
             ErrorKind::TenantNotFound => ffi::SQLITE_CANTOPEN,
             ErrorKind::Misuse => ffi::SQLITE_MISUSE,
-            ErrorKind::OutcomeUnknown | ErrorKind::StateLost => ffi::SQLITE_IOERR,
+            ErrorKind::StateLost => ffi::SQLITE_IOERR,
             _ => ffi::SQLITE_ERROR,
         };
         Self::new(code, error.to_string())

@@ -4,9 +4,10 @@ mod execution;
 
 use std::sync::Arc;
 
+use pagefill_hrana::lexer::{StatementKind, classify_statement, split_statements};
 use pagefill_hrana::{Stmt, StreamRequest};
 
-use self::execution::list_texts;
+use self::execution::{Atomicity, list_texts};
 use crate::effects::{Control, Effects};
 use crate::relay::fetch_dump;
 use crate::routing::{Router, Servers};
@@ -57,7 +58,7 @@ impl Client {
 ///
 /// A transaction that loses its server continues on another if its statements have the same results
 /// there. If one of its requests fails all the same, or its future is dropped, every later statement
-/// fails until [`Self::rollback`]. Dropping the connection rolls back.
+/// fails until [`Self::rollback`], except that `ROLLBACK TO` succeeds without effect. Dropping the connection rolls back.
 pub struct Connection {
     stream: Stream,
     /// From the last result, for the statements that need no request.
@@ -79,7 +80,11 @@ impl Connection {
             }
             (Some(Control::Commit), true) if !has_parameters => self.commit().await?,
             (Some(Control::Rollback), true) if !has_parameters => self.rollback().await,
-            _ => return Ok(self.run_queries(vec![stmt], None).await?.remove(0)),
+            _ => match self.run_queries(vec![stmt], Atomicity::None).await {
+                // A framework discards a connection whose rollback fails, and continues on another.
+                Err(_) if self.has_lost_transaction() && is_savepoint_rollback(sql) => {}
+                results => return Ok(results?.remove(0)),
+            },
         }
         Ok(QueryResult {
             last_insert_rowid: self.last_insert_rowid,
@@ -87,8 +92,8 @@ impl Connection {
         })
     }
 
-    /// Runs `statements` in one request, and stops at the first that fails. Outside a transaction
-    /// they form one, so all or none of them are applied.
+    /// Runs `statements` in one request, and stops at the first that fails. All or none of them are
+    /// applied: they form a transaction, or inside one a savepoint.
     pub async fn execute_batch(
         &mut self,
         statements: impl IntoIterator<Item = impl Into<Statement>>,
@@ -100,14 +105,15 @@ impl Connection {
                 "a batch must not contain BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE; use a script",
             ));
         }
-        let mode = match effects.may_write {
-            true => TransactionMode::Immediate,
-            false => TransactionMode::Deferred,
+        let atomicity = match (self.is_in_transaction(), effects.may_write) {
+            (false, true) => Atomicity::Transaction(TransactionMode::Immediate),
+            (false, false) => Atomicity::Transaction(TransactionMode::Deferred),
+            (true, true) => Atomicity::Savepoint,
+            (true, false) => Atomicity::None,
         };
-        let own_transaction = (!self.is_in_transaction()).then_some(mode);
         match statements.is_empty() {
             true => Ok(Vec::new()),
-            false => self.run_queries(statements, own_transaction).await,
+            false => self.run_queries(statements, atomicity).await,
         }
     }
 
@@ -133,11 +139,37 @@ impl Connection {
     }
 
     /// Sends `sql` unchanged, and runs its statements until one fails. Discards their rows.
-    pub async fn execute_script(&mut self, sql: &str) -> Result<()> {
+    pub async fn execute_script(&mut self, mut sql: &str) -> Result<()> {
+        // The rollbacks of a lost transaction need no server.
+        while self.has_lost_transaction()
+            && let Some(statement) = split_statements(sql).next()
+        {
+            self.execute(statement, ()).await?;
+            sql = &sql[statement.as_ptr().addr() - sql.as_ptr().addr() + statement.len()..];
+        }
+        if split_statements(sql).next().is_none() {
+            return Ok(());
+        }
         self.send_queued_begin().await?;
-        let effects = Effects::predict(self.stream.get_facts(), [sql]);
+        let facts = self.stream.get_facts();
         let request = StreamRequest::Sequence(sql.into());
-        self.run_request(request, &effects).await.map(drop)
+        match self
+            .run_request(request, &Effects::predict(facts, [sql]))
+            .await
+        {
+            Ok(Ok(_)) => Ok(()),
+            _ if self.has_lost_transaction() && is_savepoint_rollback(sql) => Ok(()),
+            Ok(Err(error)) => {
+                // The last statement has failed, or has not run.
+                let mut statements = Vec::from_iter(split_statements(sql));
+                statements.pop();
+                Err(match Effects::predict(facts, statements).may_commit {
+                    true => error.after_possible_commit(),
+                    false => error,
+                })
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Compiles `sql` without running it.
@@ -145,7 +177,7 @@ impl Connection {
         self.send_queued_begin().await?;
         let mut effects = Effects::predict(self.stream.get_facts(), []);
         effects.needs_transaction = true;
-        let result = (self.run_request(StreamRequest::Describe(sql.into()), &effects)).await?;
+        let result = (self.run_request(StreamRequest::Describe(sql.into()), &effects)).await??;
         Ok(Description {
             columns: result.cols,
             parameter_names: result.params.into_iter().map(|param| param.name).collect(),
@@ -180,7 +212,7 @@ impl Connection {
         }
         if let Some(facts) = self.stream.get_facts() {
             let statements = vec![Stmt::new("COMMIT", Vec::new())];
-            let result = self.run_queries(statements, None).await;
+            let result = self.run_queries(statements, Atomicity::None).await;
             // Reads are final when they return, so without a write the stream's loss is no failure.
             if facts.may_have_written {
                 return result.map(drop);
@@ -254,6 +286,10 @@ impl Connection {
             std::mem::replace(&mut self.stream, new_stream)
         })
     }
+}
+
+fn is_savepoint_rollback(sql: &str) -> bool {
+    classify_statement(sql) == StatementKind::RollbackTo && split_statements(sql).count() == 1
 }
 
 impl Drop for Connection {

@@ -1,6 +1,6 @@
 //! The driver's one error type.
 
-use std::fmt;
+use std::{fmt, io};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -120,20 +120,41 @@ impl Error {
         self
     }
 
-    pub(crate) fn after_possible_commit(mut self) -> Self {
+    /// Accounts for an earlier commit of the same call. For drivers that split a call.
+    pub fn after_possible_commit(mut self) -> Self {
         self.0.may_follow_commit = true;
         self
     }
 }
 
 impl From<pagefill_hrana::Error> for Error {
-    fn from(cause: pagefill_hrana::Error) -> Self {
+    fn from(mut cause: pagefill_hrana::Error) -> Self {
+        if cause.raw_code.is_none() {
+            cause.message = replace_system_texts(cause.message);
+        }
         Self(Box::new(Details {
             cause,
             statement_index: None,
             may_follow_commit: false,
         }))
     }
+}
+
+/// Replaces each text of the operating system or its resolver by the name of its kind. Frameworks
+/// search a message for those, such as "reset by peer", and then reconnect and repeat a statement.
+fn replace_system_texts(mut message: String) -> String {
+    const RESOLVER_PREFIX: &str = "failed to lookup address information";
+    let parse_error = |suffix: &str| {
+        let number = suffix.split_once(')')?.0.parse().ok()?;
+        Some(io::Error::from_raw_os_error(number))
+    };
+    for error in Vec::from_iter(message.split("(os error ").skip(1).filter_map(parse_error)) {
+        message = message.replace(&error.to_string(), &format!("{:?}", error.kind()));
+    }
+    if let Some(index) = message.find(RESOLVER_PREFIX) {
+        message.truncate(index + RESOLVER_PREFIX.len());
+    }
+    message
 }
 
 impl fmt::Display for Error {
@@ -144,3 +165,26 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_has_no_text_of_the_operating_system() {
+        let [reset, broken_pipe] = [104, 32].map(io::Error::from_raw_os_error);
+        for (message, expected) in [
+            (
+                format!("a: {reset}; b: {broken_pipe}"),
+                "a: ConnectionReset; b: BrokenPipe",
+            ),
+            (
+                "a: failed to lookup address information: Temporary failure in name resolution"
+                    .to_owned(),
+                "a: failed to lookup address information",
+            ),
+        ] {
+            assert_eq!(Error::new("UNAVAILABLE", message).message(), expected);
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use pagefill_hrana::{
-    Batch, BatchCond, BatchResult, DescribeResult, Error, SqlText, StmtResult, StreamRequest,
+    Batch, BatchCond, BatchResult, DescribeResult, Error, SqlText, Stmt, StmtResult, StreamRequest,
     StreamResponse,
 };
 
@@ -151,20 +151,30 @@ pub fn find_lone_auto_vacuum(requests: &[StreamRequest]) -> Option<(usize, bool)
 /// Returns the response to `request` if it only runs or describes a ROLLBACK, which has nothing
 /// left to do on a stream that was lost.
 pub fn answer_rollback(request: &StreamRequest) -> Option<StreamResponse> {
+    answer_statement(request, ParsedStatement::is_full_rollback)
+}
+
+/// Like [`answer_rollback`] for a ROLLBACK TO, after which the transaction stays lost.
+pub fn answer_savepoint_rollback(request: &StreamRequest) -> Option<StreamResponse> {
+    answer_statement(request, |statement| {
+        statement.kind == StatementKind::RollbackTo
+    })
+}
+
+fn answer_statement<'a>(
+    request: &'a StreamRequest,
+    is_expected: impl Fn(&ParsedStatement<'a>) -> bool,
+) -> Option<StreamResponse> {
     if let StreamRequest::Describe(source) = request {
         let result = DescribeResult {
             is_readonly: true,
             ..DescribeResult::default()
         };
-        return (source
-            .sql
-            .as_ref()?
-            .get_first_statement()
-            .is_full_rollback())
-        .then_some(StreamResponse::Describe { result });
+        return is_expected(&source.sql.as_ref()?.get_first_statement())
+            .then_some(StreamResponse::Describe { result });
     }
     let mut statements = list_statements(request);
-    if !statements.next()?.is_full_rollback() || statements.next().is_some() {
+    if !is_expected(&statements.next()?) || statements.next().is_some() {
         return None;
     }
     let result = StmtResult::default();
@@ -178,6 +188,15 @@ pub fn answer_rollback(request: &StreamRequest) -> Option<StreamResponse> {
         },
         _ => StreamResponse::Sequence,
     })
+}
+
+/// Returns whether `stmt` is the BEGIN with which `@libsql/client` opens a transaction.
+pub(crate) fn is_object_begin(stmt: &Stmt) -> bool {
+    stmt.want_rows == Some(false)
+        && matches!(
+            stmt.source.sql.as_deref(),
+            Some("BEGIN IMMEDIATE" | "BEGIN DEFERRED" | "BEGIN TRANSACTION READONLY")
+        )
 }
 
 /// If `batch` is one transaction without conditions, makes each step depend on the one before it,

@@ -38,8 +38,8 @@ pub use allocation_guard::{
     HeapReserveScope, SQL_THREAD_STACK_BYTES, admit_allocation, may_use_heap_reserve,
 };
 pub use client_patterns::{
-    DiscardedState, answer_rollback, find_discarded_state, find_lone_auto_vacuum,
-    make_transaction_atomic,
+    DiscardedState, answer_rollback, answer_savepoint_rollback, find_discarded_state,
+    find_lone_auto_vacuum, make_transaction_atomic,
 };
 pub use counters::{Counters, SetZeros};
 pub use executor::RowCounts;

@@ -2,13 +2,15 @@
 //!
 //! Invariant: a statement that was sent as part of a transaction never runs in autocommit mode.
 //! When a transaction ends without the client's request, it stays open to the client and refuses
-//! every statement until ROLLBACK.
+//! every statement until ROLLBACK. ROLLBACK TO succeeds without effect, because a framework discards a
+//! connection whose rollback fails, and continues on another.
 
 use std::time::{Duration, Instant};
 
 use pagefill_hrana::{Changes, Error, Stmt};
 use rusqlite::TransactionState as LockState;
 
+use crate::client_patterns::is_object_begin;
 use crate::executor::{Executor, RowSink};
 use crate::lexer::{ParsedStatement, StatementKind, classify_statement, is_any_keyword};
 use crate::pragma::PragmaKind;
@@ -24,11 +26,13 @@ pub(crate) struct TransactionState {
     pub has_schema_change: bool,
     /// Whether a request of Knex's form has opened the transaction.
     has_knex_begin: bool,
+    /// Whether a transaction object of `@libsql/client` has opened the transaction.
+    pub has_transaction_object: bool,
     /// When the last statement outside a transaction began, and so when an open transaction did.
     pub started_at: Instant,
     /// The error of every statement, once the transaction was rolled back.
     abort_error: Option<Error>,
-    /// Whether the cause was the client's own OR ROLLBACK, after which BEGIN serves as ROLLBACK does.
+    /// Whether the cause was the client's own statement, after which BEGIN serves as ROLLBACK does.
     accepts_begin: bool,
     /// Present while the transaction's statements may have to run again.
     pub log: Option<StatementLog>,
@@ -41,6 +45,7 @@ impl Default for TransactionState {
             has_begin: false,
             has_schema_change: false,
             has_knex_begin: false,
+            has_transaction_object: false,
             accepts_begin: false,
             started_at: Instant::now(),
             abort_error: None,
@@ -108,8 +113,10 @@ impl Executor {
         let kind = statement.kind;
         self.enforce_transaction_timeout();
         match self.transaction.abort_error.clone() {
-            Some(_) if statement.is_full_rollback() => {
-                self.roll_back()?;
+            Some(_) if statement.is_full_rollback() || kind == StatementKind::RollbackTo => {
+                if statement.is_full_rollback() {
+                    self.roll_back()?;
+                }
                 // A cursor's step must begin before it ends.
                 sink.into_iter()
                     .for_each(|sink| sink.set_columns(Vec::new()));
@@ -160,6 +167,8 @@ impl Executor {
             Err(_) => {}
         }
         self.track_knex_transaction(stmt, result.as_ref().err());
+        self.transaction.has_transaction_object |=
+            self.profile == ClientProfile::Hrana && result.is_ok() && is_object_begin(stmt);
         result
     }
 
@@ -224,6 +233,18 @@ impl Executor {
                 self.transaction.abort_error = Some(Error::new("TRANSACTION_ABORTED", message));
             }
             _ => {}
+        }
+    }
+
+    /// Must follow a script or a batch step that the application has given to a transaction object. The
+    /// object does not notice if that ends the transaction, so its later statements would autocommit.
+    pub fn continue_transaction_object(&mut self) {
+        self.transaction.has_transaction_object = true;
+        if !self.is_in_transaction() {
+            let message = "the statement was not run, because an earlier statement has ended its \
+                           transaction; send ROLLBACK or BEGIN";
+            self.transaction.abort_error = Some(Error::new("TRANSACTION_CLOSED", message));
+            self.transaction.accepts_begin = true;
         }
     }
 

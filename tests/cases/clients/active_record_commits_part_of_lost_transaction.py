@@ -15,7 +15,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import build_library_environment, create_link_file
 from support.tenant import start_tenant
 
-CASES = [Case(bug=314, expected_failure="."), Case(bug=314, flags="--conflict", expected_failure=".")]
+CASES = [Case(bug=314), Case(bug=314, flags="--conflict")]
 
 RUBY_PROGRAM = """
 require "active_record"

@@ -8,7 +8,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import run_python
 from support.tenant import list_seed_urls, start_group
 
-CASES = [Case(bug=316, expected_failure=".")]
+CASES = [Case(bug=316)]
 
 PROGRAM = """
 import asyncio, json, os

@@ -8,7 +8,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import Database
 from support.tenant import start_tenant
 
-CASES = [Case(bug=307, expected_failure=".")]
+CASES = [Case(bug=307)]
 
 RETRYABLE_CODES = (5, 4)  # SQLITE_BUSY, and the primary code of SQLITE_ABORT_ROLLBACK.
 SLOW_WRITE = """

@@ -16,7 +16,7 @@ from support.c_library import ELOQUENT_PRELUDE, build_library_environment, creat
 from support.driver_programs import run_program
 from support.tenant import start_tenant
 
-CASES = [Case(bug=315, expected_failure=".")]
+CASES = [Case(bug=315)]
 
 RELAY_ADDRESS = ("127.0.0.1", 7000)
 MARKER = "audit-record"

@@ -12,7 +12,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import LIBRARY_PATH
 from support.tenant import start_tenant
 
-CASES = [Case(bug=322, expected_failure=".")]
+CASES = [Case(bug=322)]
 
 PHP_PROGRAM = """
 require 'Illuminate/Database/autoload.php';

@@ -18,7 +18,7 @@ from harness import BINARY, BugFound, Case, Cluster, run_case, send_request, wai
 from support.c_library import LIBRARY_PATH
 from support.cluster import SERVER_FLAGS
 
-CASES = [Case(bug=305, expected_failure="."), Case(bug=305, flags="--proxy", expected_failure=".")]
+CASES = [Case(bug=305), Case(bug=305, flags="--proxy")]
 
 BALANCER_ADDRESS = ("127.0.0.1", 7000)
 MARKER = "invoice-17"

@@ -12,7 +12,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import ELOQUENT_PRELUDE, build_library_environment, create_link_file
 from support.tenant import start_tenant
 
-CASES = [Case(bug=322, expected_failure=".")]
+CASES = [Case(bug=322)]
 
 PHP_PROGRAM = (
     ELOQUENT_PRELUDE

@@ -10,7 +10,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import run_python
 from support.tenant import start_group
 
-CASES = [Case(bug=320, expected_failure="."), Case(bug=320, flags="--nested", expected_failure=".")]
+CASES = [Case(bug=320), Case(bug=320, flags="--nested")]
 
 PROGRAM = """
 import json, os, threading, time

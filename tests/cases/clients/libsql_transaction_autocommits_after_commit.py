@@ -12,7 +12,7 @@ from support.http import get_address
 from support.proxy import start_proxy
 from support.tenant import start_group
 
-CASES = [Case(bug=318, expected_failure="."), Case(bug=318, flags="--batch", expected_failure=".")]
+CASES = [Case(bug=318), Case(bug=318, flags="--batch")]
 
 NODE_SOURCE = """
 import { createClient } from "@libsql/client";

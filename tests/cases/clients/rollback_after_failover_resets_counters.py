@@ -6,7 +6,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import run_python
 from support.tenant import list_seed_urls, start_group
 
-CASES = [Case(bug=321, expected_failure=".")]
+CASES = [Case(bug=321)]
 
 PROGRAM = """
 import json, os, signal, sqlite3

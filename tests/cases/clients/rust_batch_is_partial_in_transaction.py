@@ -1,19 +1,18 @@
 """A failed `Transaction::execute_batch` keeps its earlier statements, and they commit with the transaction.
 
 docs/rust.md says that `execute_batch` "runs several statements atomically". The program skips a transfer whose batch
-fails, and commits the others. `--control` calls `Connection::execute_batch`. A corrected manual is accepted.
+fails, and commits the others. `--control` calls `Connection::execute_batch`.
 """
 
 import sys
 
 from harness import BugFound, Case, Cluster, Resources, run_case
-from support.driver_programs import REPOSITORY_ROOT, build_rust_program, run_program
+from support.driver_programs import build_rust_program, run_program
 from support.tenant import start_tenant
 
-CASES = [Case(bug=317, expected_failure=".")]
+CASES = [Case(bug=317)]
 RESOURCES = Resources(seconds=90, cores=4)
 
-PROMISE = "`execute_batch` runs several statements atomically in one request, and"
 RUST_PROGRAM = """
 use pagefill_client::{Config, Result, TransactionMode, blocking::Client};
 
@@ -41,9 +40,9 @@ def check_batch(cluster: Cluster, is_control: bool) -> str:
     url = start_tenant(cluster, schema, "INSERT INTO accounts VALUES (1, 100), (2, 100)")
     assert run_program([program, url, *sys.argv[1:]]), "expected the batch to fail"
     balances = cluster.execute_sql("app", "SELECT balance FROM accounts")
-    if balances != [(100,), (100,)] and PROMISE in (REPOSITORY_ROOT / "docs/rust.md").read_text():
+    if balances != [(100,), (100,)]:
         raise BugFound(f"expected the balances 100 and 100 after a failed batch, got {balances}")
-    return "the failed batch has changed nothing, or the manual says otherwise"
+    return "the failed batch has changed nothing"
 
 
 run_case(check_batch)

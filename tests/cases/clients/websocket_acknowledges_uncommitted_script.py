@@ -11,7 +11,7 @@ from harness import BINARY, BugFound, Case, Cluster, run_case, send_request, wai
 from support.clients import build_node_command, run_client
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=319, expected_failure="."), Case(bug=319, flags="proxy", expected_failure=".")]
+CASES = [Case(bug=319), Case(bug=319, flags="proxy")]
 
 PROGRAM = """
 import { createClient } from "@libsql/client";

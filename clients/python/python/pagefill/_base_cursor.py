@@ -13,8 +13,8 @@ from ._base_connection import (
     RowFactory,
     prepare_statement,
 )
+from ._native import ChunkLock, Statement
 from ._native import Connection as NativeConnection
-from ._native import Statement
 from ._rows import (
     Column,
     Converter,
@@ -132,10 +132,14 @@ class BaseCursor(Generic[ConnectionT]):
         level = self._connection._get_implicit_level(statement)
         completed_count, row_count, is_last = 0, 0, False
         columns, rows, has_invalid_text = (), [], False
+        # As in `aiosqlite`, no other task's call runs between two chunks.
+        lock = ChunkLock() if self._connection._is_async else None
         self._is_locked = True
         try:
             while not is_last:
-                call = native.execute_many(statement, iterator, level, completed_count, returning)
+                call = native.execute_many(
+                    statement, iterator, level, completed_count, returning, lock
+                )
                 result, set_count, is_last = await self._connection._complete(call)
                 chunk_columns, chunk_rows, chunk_has_invalid_text, chunk_row_count, _ = result
                 columns = chunk_columns or columns
@@ -144,6 +148,8 @@ class BaseCursor(Generic[ConnectionT]):
                 row_count += chunk_row_count
                 completed_count += set_count
         finally:
+            if lock is not None:
+                lock.release()
             self._is_locked = False
         self._rowcount = row_count if statement.is_dml else -1
         self._set_rows(columns, rows, has_invalid_text)
@@ -164,14 +170,7 @@ class BaseCursor(Generic[ConnectionT]):
             raise ValueError("embedded null character")
         native = self._get_native()
         is_legacy = self._connection._autocommit == LEGACY_TRANSACTION_CONTROL
-        commits_first = is_legacy and native.in_transaction
-        try:
-            await self._connection._complete(native.execute_script(sql, is_legacy))
-        except sqlite3.Error as error:
-            # Repeating the transaction is safe only if its commit has failed, which leaves it open.
-            if commits_first and not native.has_lost_transaction:
-                vars(error).update(is_retryable=False)
-            raise
+        await self._connection._complete(native.execute_script(sql, is_legacy))
 
     def _fetch_row(self, default: object) -> Any:
         """Equals `_fetch_rows(1)`, with the common case inlined because it runs for each row."""

@@ -1,6 +1,6 @@
 //! Turns statements into requests, and their results into rows, errors and aborted transactions.
 
-use pagefill_hrana::{SqlSource, Stmt, StreamRequest};
+use pagefill_hrana::{BatchCond, SqlSource, Stmt, StreamRequest};
 
 use super::Connection;
 use crate::codec::{RequestResult, StepResult};
@@ -15,13 +15,26 @@ const STEP_BYTES: u64 = 80;
 /// Each request that stores SQL removes it again, so one id serves all.
 const STORED_SQL_ID: i32 = 1;
 
+const SAVEPOINT_SQL: &str = "SAVEPOINT pagefill_batch";
+const RELEASE_SQL: &str = "RELEASE pagefill_batch";
+const ROLLBACK_TO_SQL: &str = "ROLLBACK TO pagefill_batch";
+
+/// What undoes the statements of one request if one of them fails.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Atomicity {
+    #[default]
+    None,
+    Transaction(TransactionMode),
+    /// Requires an open transaction.
+    Savepoint,
+}
+
 /// How the statements of one request are sent.
 #[derive(Clone, Copy, Default)]
 struct BatchOptions<'a> {
     /// The text of all statements, which then refer to it by [`STORED_SQL_ID`].
     stored_sql: Option<&'a str>,
-    /// Runs them in a transaction of their own.
-    own_transaction: Option<TransactionMode>,
+    atomicity: Atomicity,
     uses_cursor: bool,
 }
 
@@ -86,11 +99,11 @@ impl Connection {
     pub(super) async fn run_queries(
         &mut self,
         statements: Vec<Stmt>,
-        own_transaction: Option<TransactionMode>,
+        atomicity: Atomicity,
     ) -> Result<Vec<QueryResult>> {
         let was_in_transaction = self.is_in_transaction();
         let mut options = BatchOptions {
-            own_transaction,
+            atomicity,
             ..BatchOptions::default()
         };
         let results = match self.run_batch(statements.clone(), options).await {
@@ -115,24 +128,43 @@ impl Connection {
     ) -> Result<Vec<StepResult>> {
         let (was_in_transaction, queued_mode) =
             (self.is_in_transaction(), self.stream.get_queued_begin());
-        let begin = (queued_mode.or(options.own_transaction)).map(TransactionMode::get_sql);
-        let commit = options.own_transaction.map(|_| "COMMIT");
+        let own_transaction = match options.atomicity {
+            Atomicity::Transaction(mode) => Some(mode),
+            _ => None,
+        };
+        let has_savepoint = options.atomicity == Atomicity::Savepoint;
+        let begin = (queued_mode.or(own_transaction)).map(TransactionMode::get_sql);
+        let commit = own_transaction.map(|_| "COMMIT");
         let texts = (begin.into_iter().chain(options.stored_sql))
             .chain(list_texts(&statements))
             .chain(commit);
         let effects = Effects::predict(self.stream.get_facts(), texts);
-        let first_index = usize::from(begin.is_some());
+        let first_index = usize::from(begin.is_some()) + usize::from(has_savepoint);
         let statement_range = first_index..first_index + statements.len();
-        let [begin, commit] = [begin, commit].map(|sql| sql.map(|sql| Stmt::new(sql, Vec::new())));
-        let mut batch = chain_statements(begin.into_iter().chain(statements).chain(commit));
+        let [savepoint, release] =
+            [SAVEPOINT_SQL, RELEASE_SQL].map(|sql| has_savepoint.then_some(sql));
+        let [begin, savepoint, end] = [begin, savepoint, commit.or(release)]
+            .map(|sql| sql.map(|sql| Stmt::new(sql, Vec::new())));
+        let prefix = begin.into_iter().chain(savepoint);
+        let mut batch = chain_statements(prefix.chain(statements).chain(end));
         let step_count = batch.steps.len();
         // A transaction that the server has rolled back refuses even the query.
-        let failure_sql = match options.own_transaction {
+        let failure_sql = match own_transaction {
             Some(_) => Some("ROLLBACK"),
             None => was_in_transaction.then_some("SELECT 1"),
         };
         let failure_condition = || Some(negate_success(step_count - 1));
         (batch.steps).extend(failure_sql.map(|sql| create_step(failure_condition(), sql)));
+        let rollback_index = batch.steps.len();
+        if has_savepoint {
+            let [opened, rolled_back] =
+                [first_index - 1, rollback_index].map(|step| BatchCond::Ok { step });
+            let conds = vec![opened, negate_success(step_count - 1)];
+            batch.steps.extend([
+                create_step(Some(BatchCond::And { conds }), ROLLBACK_TO_SQL),
+                create_step(Some(rolled_back), RELEASE_SQL),
+            ]);
+        }
         let payload = match options.stored_sql {
             _ if options.uses_cursor => Payload::Cursor(batch),
             None => Payload::Pipeline(vec![StreamRequest::Batch { batch }]),
@@ -150,7 +182,11 @@ impl Connection {
         let (failed_step, error, is_aborted) = match result {
             Ok(mut result) => {
                 self.record_last_insert_rowid(&result);
-                let is_aborted = was_in_transaction && result.get_step_error(step_count).is_some();
+                // A transaction that keeps a part of an atomic batch must not commit either.
+                let is_aborted = was_in_transaction
+                    && [step_count, rollback_index]
+                        .into_iter()
+                        .any(|index| result.get_step_error(index).is_some());
                 let Some(index) = (0..step_count).find(|&i| result.get_step_result(i).is_none())
                 else {
                     let step_results = result.step_results.drain(statement_range);
@@ -168,7 +204,7 @@ impl Connection {
             _ => was_in_transaction,
         };
         self.record_error(&error, is_expected, is_aborted);
-        if options.own_transaction.is_some() {
+        if own_transaction.is_some() {
             self.rollback().await;
         }
         Err(match statement_range.contains(&failed_step) {
@@ -177,12 +213,12 @@ impl Connection {
         })
     }
 
-    /// Runs a script or a `describe`.
+    /// Runs a script or a `describe`. The inner error is that of a statement.
     pub(super) async fn run_request(
         &mut self,
         request: StreamRequest,
         effects: &Effects,
-    ) -> Result<RequestResult> {
+    ) -> Result<Result<RequestResult>> {
         let expects_transaction = self.is_in_transaction() && !effects.may_end_transaction;
         let mut requests = vec![request];
         if effects.may_write {
@@ -195,14 +231,8 @@ impl Connection {
         if let Some(Ok(result)) = results.get(1) {
             self.record_last_insert_rowid(result);
         }
-        results.remove(0).map_err(|error| {
-            let error = Error::from(error);
-            self.record_error(&error, expects_transaction, false);
-            match effects.may_commit {
-                true => error.after_possible_commit(),
-                false => error,
-            }
-        })
+        let result = results.remove(0).map_err(Error::from);
+        Ok(result.inspect_err(|error| self.record_error(error, expects_transaction, false)))
     }
 
     fn record_last_insert_rowid(&mut self, result: &RequestResult) {

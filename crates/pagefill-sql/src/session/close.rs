@@ -44,7 +44,13 @@ impl Session {
             }
             self.position = (index, None);
             expected.apply_boundaries(&list_boundaries(request, &self.stored_sql));
+            let has_object = &mut self.executor.transaction.has_transaction_object;
+            *has_object &= !matches!(request, StreamRequest::Execute { .. });
+            let is_from_object = *has_object && matches!(request, StreamRequest::Sequence(_));
             let result = self.execute_request(request);
+            if is_from_object {
+                self.executor.continue_transaction_object();
+            }
             let result = result.map_err(|error| self.charge_error(error)).into();
             if expected.is_opened() && !self.is_in_transaction() {
                 let skip_error = Error::new("SQLITE_ERROR", "its batch step was skipped");

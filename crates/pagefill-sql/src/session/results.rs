@@ -74,7 +74,15 @@ impl Session {
                 evaluate_condition(condition, &outcomes, !self.is_in_transaction())
             });
             self.position.1 = Some(index);
+            let transaction = &mut self.executor.transaction;
+            // The client's own COMMIT and ROLLBACK ask for no rows.
+            let is_from_object = is_enabled
+                && std::mem::take(&mut transaction.has_transaction_object)
+                && step.stmt.want_rows == Some(true);
             outcomes.push(is_enabled.then(|| run_step(self, index, &step.stmt)));
+            if is_from_object {
+                self.executor.continue_transaction_object();
+            }
         }
         Ok(())
     }

@@ -262,13 +262,8 @@ fn transaction_past_its_timeout_is_rolled_back_and_refuses_statements_until_roll
         "INSERT INTO t VALUES (3, 'c')",
     )
     .unwrap();
-    for sql in [
-        "DELETE FROM t",
-        "COMMIT",
-        "ROLLBACK TO s",
-        "RELEASE s",
-        "SELECT 1",
-    ] {
+    run_sql(&mut session, "ROLLBACK TO s").unwrap();
+    for sql in ["DELETE FROM t", "COMMIT", "RELEASE s", "SELECT 1"] {
         assert_eq!(get_error_code(&mut session, sql), "TRANSACTION_TIMEOUT");
     }
     assert!(session.has_stream_state());

@@ -156,3 +156,61 @@ fn unconditional_batch_with_savepoints_is_made_atomic() {
     assert_eq!(codes, ["OK", "OK", "OK", "OK", "SQLITE_CONSTRAINT", "OK"]);
     assert_eq!(database.count_rows(), 2);
 }
+
+#[test]
+fn rollback_to_a_savepoint_succeeds_in_a_lost_transaction_which_stays_lost() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    run_script(
+        &mut session,
+        "BEGIN; DELETE FROM t WHERE id = 2; SAVEPOINT a",
+    );
+    run_sql(&mut session, "INSERT OR ROLLBACK INTO t VALUES (1, 'c')").unwrap_err();
+    run_sql(&mut session, "ROLLBACK TO a").unwrap();
+    for sql in ["DELETE FROM t", "RELEASE a", "COMMIT"] {
+        assert_eq!(get_error_code(&mut session, sql), "TRANSACTION_ABORTED");
+    }
+    run_sql(&mut session, "ROLLBACK").unwrap();
+    assert_eq!(database.count_rows(), 2);
+}
+
+#[test]
+fn transaction_object_refuses_statements_after_its_application_has_ended_the_transaction() {
+    let create_stmt = |sql: &str, want_rows| Stmt {
+        want_rows: Some(want_rows),
+        ..Stmt::new(sql, Vec::new())
+    };
+    let create_call = |sql: &str| {
+        let (condition, stmt) = (None, create_stmt(sql, true));
+        let steps = vec![BatchStep { condition, stmt }];
+        StreamRequest::Batch {
+            batch: Batch { steps },
+        }
+    };
+    let create_own = |sql: &str| StreamRequest::Execute {
+        stmt: create_stmt(sql, false),
+    };
+    let script = |sql: &str| StreamRequest::Sequence(sql.into());
+    for (end, expected_code) in [
+        (create_call("COMMIT"), "TRANSACTION_CLOSED"),
+        (create_call("rollback"), "TRANSACTION_CLOSED"),
+        (script("END; SELECT 1"), "TRANSACTION_CLOSED"),
+        (script("COMMIT; BEGIN"), "OK"),
+        (create_own("COMMIT"), "OK"),
+    ] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let requests = [
+            create_own("BEGIN IMMEDIATE"),
+            end,
+            create_call("DELETE FROM t"),
+        ];
+        let codes = list_request_codes(&mut session, &requests);
+        assert_eq!(codes, ["OK", "OK", expected_code], "{requests:?}");
+        if expected_code != "OK" {
+            run_sql(&mut session, "ROLLBACK").unwrap();
+            assert!(!session.has_stream_state());
+            assert_eq!(database.count_rows(), 2);
+        }
+    }
+}

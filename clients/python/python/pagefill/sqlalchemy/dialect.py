@@ -13,6 +13,8 @@ import pagefill
 
 LEGACY_CONTROL = pagefill.LEGACY_TRANSACTION_CONTROL
 URL_FORM = "sqlite+pagefill://:TOKEN@HOST:PORT/t/TENANT/"
+# A write that needs no table, and changes no row and no counter.
+WRITE_LOCK_SQL = "PRAGMA incremental_vacuum(1)"
 # The query parameters that are arguments of `pagefill.connect`.
 OPTION_PARSERS: dict[str, Any] = {
     "autocommit": util.asbool,
@@ -25,11 +27,17 @@ OPTION_PARSERS: dict[str, Any] = {
 
 
 def begin_transaction(connection: Any, level: str | None) -> None:
-    """Begins the transaction that the driver would begin only at the first change of rows."""
+    """Begins the transaction that the driver would begin only at the first change of rows.
+
+    With the `level` IMMEDIATE, a transaction that is already open takes the write lock.
+    """
     begins_implicitly = (
         connection.autocommit == LEGACY_CONTROL and connection.isolation_level is not None
     )
-    if begins_implicitly and not connection.in_transaction:
+    if connection.in_transaction:
+        if level == "IMMEDIATE":
+            connection.execute(WRITE_LOCK_SQL)
+    elif begins_implicitly:
         connection.execute(f"BEGIN {level or connection.isolation_level}")
 
 

@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Response};
 use pagefill_cluster::{Baton, TransactionState};
 use pagefill_hrana::{PipelineResponse, StreamRequest, StreamResponse};
-use pagefill_sql::answer_rollback;
+use pagefill_sql::{answer_rollback, answer_savepoint_rollback};
 
 use crate::ApiError;
 
@@ -22,7 +22,8 @@ pub(super) fn report_stream_error(error: ApiError, baton: Option<&str>) -> Respo
 /// Returns the response to `requests` on the expired stream of `baton`, if they only roll back.
 ///
 /// The stream continues if the transaction was all of its state. Otherwise it keeps the expired
-/// baton, so that no statement runs without its pragmas, temporary objects or stored SQL.
+/// baton, so that no statement runs without its pragmas, temporary objects or stored SQL. After a
+/// ROLLBACK TO it keeps that baton too, and so its transaction stays lost.
 pub(super) fn answer_expired_rollback(
     baton: &str,
     requests: &[StreamRequest],
@@ -35,16 +36,24 @@ pub(super) fn answer_expired_rollback(
     // A `describe` leaves the client's transaction open.
     let (rollback, queries) = (requests.split_first())
         .filter(|(request, _)| !matches!(request, StreamRequest::Describe(_)))?;
-    let mut responses = vec![answer_rollback(rollback)?];
+    let (response, is_autocommit) = match answer_rollback(rollback) {
+        Some(response) => (response, true),
+        None => {
+            let response = answer_savepoint_rollback(rollback);
+            (response.filter(|_| Baton::has_transaction(baton))?, false)
+        }
+    };
+    let mut responses = vec![response];
     for query in queries {
-        let is_autocommit = true;
         responses.push(
             (*query == GetAutocommit).then_some(StreamResponse::GetAutocommit { is_autocommit })?,
         );
     }
     responses.extend(closes_stream.then_some(StreamResponse::Close));
     let next_baton = match Baton::decode(baton) {
-        Ok(baton) if baton.transaction == TransactionState::Open => baton.discard_stream().encode(),
+        Ok(baton) if is_autocommit && baton.transaction == TransactionState::Open => {
+            baton.discard_stream().encode()
+        }
         _ => baton.to_owned(),
     };
     Some(PipelineResponse {

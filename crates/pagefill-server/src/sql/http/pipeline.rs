@@ -99,7 +99,9 @@ async fn execute_pipeline(
             }
             attach_reservation(encode_response(&response), reservation)
         }
-        (Err(error), _) => match expired_answer.filter(|_| error.code == "STREAM_EXPIRED") {
+        (Err(error), _) => match expired_answer
+            .filter(|_| matches!(error.code, "STREAM_EXPIRED" | "TRANSACTION_ABORTED"))
+        {
             Some(answer) => encode_response(&answer),
             None => return Ok(report_stream_error(error, baton.as_deref())),
         },

@@ -62,7 +62,12 @@ async fn rollback_continues_an_expired_stream_only_if_that_had_no_other_state() 
         let server = Server::start(Authenticator::disabled());
         let baton = run_script(&server, &Value::Null, script).await["baton"].take();
         server.backend.sessions.lock().clear();
-        for sql in ["SELECT 1", "COMMIT", "ROLLBACK TO a", "ROLLBACK; SELECT 1"] {
+        let response = run_script(&server, &baton, "ROLLBACK TO a").await;
+        match script.contains("BEGIN") || script.contains("SAVEPOINT") {
+            true => assert_eq!(response["baton"], baton, "{script}"),
+            false => assert_eq!(response["code"], "STREAM_EXPIRED"),
+        }
+        for sql in ["SELECT 1", "COMMIT", "RELEASE a", "ROLLBACK; SELECT 1"] {
             assert_eq!(
                 run_script(&server, &baton, sql).await["code"],
                 "STREAM_EXPIRED"

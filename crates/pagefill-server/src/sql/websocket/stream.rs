@@ -9,7 +9,7 @@ use pagefill_cluster::Grant;
 use pagefill_hrana::{Error, PipelineRequest, StreamRequest, StreamResponse};
 use pagefill_sql::{
     Access, Boundary, ExpectedTransaction, LostResult, StreamEffects, answer_rollback,
-    find_discarded_state, find_lone_auto_vacuum,
+    answer_savepoint_rollback, find_discarded_state, find_lone_auto_vacuum,
 };
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
@@ -161,8 +161,8 @@ impl StreamTask {
         }
     }
 
-    /// If `job` only prepares its stream for later statements, gives a `close_stream` that was sent
-    /// with it the time to arrive. Clients that close after each statement use a new stream for each.
+    /// If `job` only prepares its stream for later statements, or is a script that leaves a transaction
+    /// open, gives a `close_stream` that was sent with it the time to arrive. Clients that close after each statement use a new stream for each.
     async fn wait_for_close(&mut self, job: &Job) {
         let Operation::Pipeline(request) = &job.operation else {
             return;
@@ -174,7 +174,11 @@ impl StreamTask {
         let is_lone_statement = state.is_some()
             || (effects.statement_count == 1 && find_lone_auto_vacuum(requests).is_some());
         let deadline = Instant::now() + CLOSE_TIMEOUT;
-        if is_lone_statement && self.stream.baton.is_none() {
+        let mut expected = ExpectedTransaction::new(false);
+        expected.apply_boundaries(&effects.boundaries);
+        let is_unfinished_script =
+            matches!(request, StreamRequest::Sequence(_)) && expected.is_opened();
+        if (is_lone_statement || is_unfinished_script) && self.stream.baton.is_none() {
             self.socket.barrier.wait_for_messages(&job.responder).await;
         }
         // A BEGIN waits no longer, as that would delay every transaction.
@@ -260,6 +264,9 @@ impl StreamTask {
             return (self.failure.as_ref()).map(|failure| Err(failure.error.clone()));
         }
         let is_cursor = matches!(job.operation, Operation::OpenCursor(_));
+        if let Some(response) = answer_savepoint_rollback(request).filter(|_| !is_cursor) {
+            return Some(Ok(encode_response(&response)));
+        }
         let Some(response) = answer_rollback(request).filter(|_| !is_cursor) else {
             let error = failure.error.clone();
             self.allow_begin_after_commit(effects);
@@ -333,6 +340,12 @@ impl StreamTask {
             });
             let rollback_responses: Vec<_> = rollback_responses.collect();
             let was_in_transaction = self.stream.has_transaction();
+            let savepoint_responses =
+                Vec::from_iter(zip(&requests, &effects).map(|(request, effects)| {
+                    let is_rollback = matches!(effects.boundaries[..], [Boundary::RollbackTo(_)]);
+                    (was_in_transaction && is_rollback)
+                        .then(|| answer_savepoint_rollback(request))?
+                }));
             match self.stream.execute(requests, grant).await {
                 Ok(mut results) => {
                     let error = results.iter().find_map(RawResult::get_error);
@@ -370,8 +383,8 @@ impl StreamTask {
                     {
                         self.allow_begin_after_commit(effects);
                     }
-                    self.fail_requests(zip(responders, rollback_responses), &error)
-                        .await;
+                    let responses = zip(rollback_responses, savepoint_responses);
+                    self.fail_requests(zip(responders, responses), &error).await;
                 }
             }
         }
@@ -381,19 +394,23 @@ impl StreamTask {
     }
 
     /// Answers the requests of a pipeline that has failed with `error`, each of which comes with
-    /// its response if it is a ROLLBACK. That succeeds on an expired stream.
+    /// its response if it is a ROLLBACK, which succeeds on an expired stream, or a ROLLBACK TO.
     async fn fail_requests(
         &mut self,
-        requests: impl ExactSizeIterator<Item = (Responder, Option<StreamResponse>)>,
+        requests: impl ExactSizeIterator<
+            Item = (Responder, (Option<StreamResponse>, Option<StreamResponse>)),
+        >,
         error: &Error,
     ) {
         let request_count = requests.len();
-        for (index, (responder, rollback_response)) in requests.enumerate() {
+        for (index, (responder, (rollback_response, savepoint_response))) in requests.enumerate() {
             let result = match rollback_response.filter(|_| error.code == "STREAM_EXPIRED") {
                 // A request after the ROLLBACK was lost too, and may have been the next BEGIN.
                 Some(response) if index + 1 < request_count => Ok(encode_response(&response)),
                 Some(response) => self.roll_back().await.map(|()| encode_response(&response)),
-                None => Err(error.clone()),
+                None => {
+                    (savepoint_response.as_ref().map(encode_response)).ok_or_else(|| error.clone())
+                }
             };
             responder.send_result(result.as_deref()).await;
         }

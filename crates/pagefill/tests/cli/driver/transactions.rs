@@ -143,3 +143,38 @@ async fn expired_transaction_does_not_continue_in_autocommit_mode() {
     connection.commit().await.unwrap_err();
     assert_eq!(list_values(&mut other).await, [2]);
 }
+
+#[tokio::test]
+async fn batch_is_atomic_inside_a_transaction() {
+    let service = Service::start(1, &[]).await;
+    let mut connection = service.connect();
+    let mut transaction = connection.transaction(Default::default()).await.unwrap();
+    for (values, expected_index) in [([1, 1], Some(1)), ([2, 3], None), ([4, 2], Some(1))] {
+        let statements = values.map(|value| pagefill_client::Statement::new(INSERT, [value]));
+        let error = transaction.execute_batch(statements).await.err();
+        assert_eq!(
+            error.and_then(|error| error.statement_index()),
+            expected_index
+        );
+    }
+    transaction.commit().await.unwrap();
+    assert_eq!(list_values(&mut connection).await, [2, 3]);
+}
+
+#[tokio::test]
+async fn rollback_to_a_savepoint_succeeds_in_a_lost_transaction_which_stays_lost() {
+    let service = Service::start(1, &["--transaction-idle-timeout", "1s"]).await;
+    let (mut connection, mut other) = (service.connect(), service.connect());
+    let script = "BEGIN; INSERT INTO t (value) VALUES (1); SAVEPOINT a";
+    connection.execute_script(script).await.unwrap();
+    execute_with_retries(&mut other, "INSERT INTO t (value) VALUES (2)").await;
+    connection.execute("ROLLBACK TO a", ()).await.unwrap();
+    connection.execute_script("ROLLBACK TO a;").await.unwrap();
+    for sql in ["INSERT INTO t (value) VALUES (3)", "RELEASE a", "COMMIT"] {
+        let error = connection.execute(sql, ()).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::TransactionAborted);
+    }
+    let script = "ROLLBACK TO a; ROLLBACK; INSERT INTO t (value) VALUES (4)";
+    connection.execute_script(script).await.unwrap();
+    assert_eq!(list_values(&mut other).await, [2, 4]);
+}
