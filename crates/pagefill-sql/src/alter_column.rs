@@ -150,7 +150,11 @@ impl Executor {
                 self.roll_back_connection()?;
             }
         }
-        self.sandbox.lock().is_connection_modified = was_modified;
+        let mut sandbox = self.sandbox.lock();
+        sandbox.is_connection_modified = was_modified;
+        // The file of the temporary database keeps its size until the connection closes.
+        sandbox.recovery.retire_connection();
+        drop(sandbox);
         self.set_counters(counters);
         result
     }

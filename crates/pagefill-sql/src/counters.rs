@@ -299,7 +299,10 @@ impl Executor {
              INSERT OR REPLACE INTO temp.pagefill_changes SELECT id FROM ones;
              DROP TABLE temp.pagefill_changes"
         );
-        let result = self.run_queries(|connection| Ok(connection.execute_batch(&sql)?));
+        let result = self.run_queries(|connection| {
+            self.sandbox.lock().recovery.begin_schema_write();
+            Ok(connection.execute_batch(&sql)?)
+        });
         let mut sandbox = self.sandbox.lock();
         sandbox.is_connection_modified = was_modified || result.is_err();
         sandbox.has_temporary_objects = had_temporary_objects || result.is_err();

@@ -138,7 +138,8 @@ impl Executor {
         };
         let counters = self.get_counters();
         let result = self.write_objects(writer);
-        // This also removes the temporary tables.
+        // The rollback removes any temporary tables, but their file keeps its size.
+        self.sandbox.lock().recovery.retire_connection();
         self.roll_back_connection()?;
         self.set_counters(counters);
         let mut sandbox = self.sandbox.lock();

@@ -5,6 +5,7 @@ mod arguments;
 mod columns;
 mod pragmas;
 mod program;
+mod recovery;
 mod row;
 
 use std::borrow::Cow;
@@ -18,6 +19,8 @@ use rusqlite::Connection;
 
 pub(crate) use self::columns::decode_text;
 use self::pragmas::create_pragma_query;
+pub use self::recovery::FileRecovery;
+pub(crate) use self::recovery::RecoveryState;
 pub(crate) use self::row::{ResultRow, catch_allocation_failure, write_json};
 use crate::allocation_guard::HeapReserveScope;
 use crate::alter_column::AlterColumn;
@@ -59,6 +62,7 @@ pub(crate) struct Executor {
     pub profile: ClientProfile,
     pub get_data_version: Option<Box<dyn Fn() -> u64 + Send>>,
     pub schema_source: Option<Arc<Mutex<dyn SchemaSource>>>,
+    pub file_recovery: Option<Arc<Mutex<dyn FileRecovery>>>,
     /// A committed schema version than which no cache of the connection is older.
     pub checked_schema_version: Cell<Option<u32>>,
     /// Whether [`Self::enable_pattern_indexes`] has run since the functions were registered.
@@ -96,6 +100,7 @@ impl Executor {
             profile: ClientProfile::default(),
             get_data_version: None,
             schema_source: None,
+            file_recovery: None,
             checked_schema_version: Cell::new(None),
             has_pattern_indexes: Cell::new(false),
             has_full_text_functions: Cell::new(false),
@@ -201,7 +206,7 @@ impl Executor {
             self.check_write_access()?;
         }
         self.sandbox.lock().depends_on_allocation |= kind.is_write();
-        let result = self.run_guarded(|| {
+        let result = self.run_guarded(Some(statement), || {
             let replaces_like = matches!(kind, StatementKind::Pragma { name, kind: PragmaKind::Setting }
                 if name == "case_sensitive_like");
             if replaces_like {

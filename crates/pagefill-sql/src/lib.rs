@@ -12,6 +12,7 @@ mod dump;
 mod executor;
 mod expected_transaction;
 mod failure;
+mod fault;
 mod foreign_keys;
 mod generated_rowids;
 mod intent;
@@ -42,9 +43,10 @@ pub use client_patterns::{
     find_lone_auto_vacuum, make_transaction_atomic,
 };
 pub use counters::{Counters, SetZeros};
-pub use executor::RowCounts;
+pub use executor::{FileRecovery, RowCounts};
 pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use failure::{FileFailure, LostResult, OverdueCause};
+pub use fault::{Fault, FaultScope, record_fault};
 pub use intent::{
     Intent, classify_requests, has_schema_change, has_write_statement, may_commit,
     may_read_after_commit,

@@ -31,6 +31,10 @@ pub trait Pacer: Send + Sync {
     fn is_cancelled(&self) -> bool {
         false
     }
+    /// Returns whether no further statement may start. It never blocks.
+    fn is_stopped(&self) -> bool {
+        self.is_cancelled()
+    }
 }
 
 /// The progress of one request, which runs on one thread.
@@ -44,6 +48,10 @@ pub(crate) struct Progress {
 impl Progress {
     pub fn reset_steps(&mut self) {
         (self.step_count, self.is_stopped) = (0, false);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped || (self.pacer.as_ref()).is_some_and(|pacer| pacer.is_stopped())
     }
 
     /// Counts one progress callback. Returns false if the request must stop.

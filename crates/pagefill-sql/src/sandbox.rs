@@ -15,7 +15,8 @@ use rusqlite::{Connection, ffi};
 use serde::{Deserialize, Serialize};
 
 use crate::allocation_guard::clear_deadline;
-use crate::executor::decode_text;
+use crate::executor::{RecoveryState, decode_text};
+use crate::fault::{Fault, record_fault};
 use crate::foreign_keys::TableWrites;
 use crate::lexer::is_any_keyword;
 use crate::pacing::Progress;
@@ -80,6 +81,7 @@ pub(crate) struct Sandbox {
     /// The tables into which the running statement has inserted a row with rowid 0.
     pub rowid_zero_tables: BTreeSet<String>,
     pub table_writes: TableWrites,
+    pub recovery: RecoveryState,
 }
 
 impl Sandbox {
@@ -101,15 +103,13 @@ impl Sandbox {
         unsafe { rusqlite::ffi::sqlite3_hard_heap_limit64(heap_bytes) };
 
         let sandbox = Arc::new(Mutex::new(Self::default()));
-        let shared = sandbox.clone();
-        connection.progress_handler(
-            PROGRESS_INTERVAL,
-            Some(move || shared.lock().should_interrupt()),
-        )?;
+        Self::install_progress_handler(&sandbox, connection, PROGRESS_INTERVAL)?;
         let shared = sandbox.clone();
         connection.commit_hook(Some(move || {
             let mut sandbox = shared.lock();
-            sandbox.is_committing = !sandbox.is_commit_denied && !sandbox.has_rolled_back;
+            sandbox.is_committing = !sandbox.is_commit_denied
+                && !sandbox.has_rolled_back
+                && sandbox.recovery.allows_commit();
             clear_deadline();
             sandbox.commit_count += u64::from(sandbox.is_committing);
             !sandbox.is_committing
@@ -118,6 +118,7 @@ impl Sandbox {
         connection.rollback_hook(Some(move || {
             let mut sandbox = shared.lock();
             sandbox.has_rolled_back |= sandbox.was_in_transaction;
+            sandbox.recovery.has_undone_work = true;
         }))?;
         let shared = sandbox.clone();
         let should_interrupt = Arc::new(move || shared.lock().should_interrupt());
@@ -133,11 +134,21 @@ impl Sandbox {
         Ok(sandbox)
     }
 
+    pub fn install_progress_handler(
+        sandbox: &Arc<Mutex<Self>>,
+        connection: &mut Connection,
+        instruction_count: i32,
+    ) -> rusqlite::Result<()> {
+        let shared = sandbox.clone();
+        let should_interrupt = move || shared.lock().should_interrupt();
+        connection.progress_handler(instruction_count, Some(should_interrupt))
+    }
+
     /// SQLite asks once more after a statement has taken effect, and an interrupt would then turn
     /// its result into an error without undoing it.
     pub fn should_interrupt(&mut self) -> bool {
         let is_stopped = !self.progress.take_step();
-        !self.is_committing
+        let should_interrupt = !self.is_committing
             && !matches!(
                 self.activity,
                 Activity::Internal | Activity::TransactionControl
@@ -150,7 +161,11 @@ impl Sandbox {
                 || self
                     .should_stop
                     .as_ref()
-                    .is_some_and(|should_stop| should_stop()))
+                    .is_some_and(|should_stop| should_stop()));
+        if should_interrupt {
+            record_fault(Fault::Interrupt);
+        }
+        should_interrupt
     }
 
     /// Returns whether reading a counter that the stream has not set is an error. Run-ahead has no counters.
@@ -161,6 +176,7 @@ impl Sandbox {
     /// `names` are the two that SQLite documents for `action`, and then that of the database.
     fn authorize(&mut self, action: c_int, names: [Option<&str>; 3]) -> c_int {
         (self.table_writes).record_action(action, [names[0], names[1]]);
+        self.recovery.record_action(action, [names[0], names[1]]);
         match (action, names) {
             _ if self.activity == Activity::Internal => {}
             // VACUUM attaches an anonymous temporary database; VACUUM INTO attaches a named file.

@@ -10,7 +10,7 @@
 use pagefill_hrana::Error;
 use rusqlite::{StatementStatus, TransactionState};
 
-use crate::executor::Executor;
+use crate::executor::{Executor, catch_allocation_failure};
 use crate::lexer::ParsedStatement;
 use crate::table::quote_name;
 
@@ -87,7 +87,7 @@ impl Executor {
             && row.get(0)?
         {
             // The check itself reports a table that cannot be read.
-            _ = row.get(1).and_then(|name: String| {
+            _ = catch_allocation_failure(|| row.get(1))?.and_then(|name: String| {
                 let sql = format!("SELECT 1 FROM main.{} WHERE rowid = 0", quote_name(&name));
                 self.connection.prepare(&sql)?.exists([])
             });

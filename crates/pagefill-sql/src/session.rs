@@ -13,6 +13,7 @@ use pagefill_hrana::{
     Changes, CommitState, Error, SqlSource, SqlText, Stmt, StreamRequest, StreamResponse,
     StreamResult,
 };
+use pagefill_runtime::inline;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
@@ -22,10 +23,11 @@ use self::response::EncodedRows;
 use self::results::{check_response_size, estimate_column_bytes};
 use crate::cursor::{SpoolReader, SpoolWriter};
 use crate::executor::{Executor, RowCounts, RowSink, get_single_statement};
-use crate::lexer::ParsedStatement;
+use crate::lexer::{ParsedStatement, StatementKind};
+use crate::sandbox::{Activity, Sandbox};
 use crate::{
-    Access, ClientProfile, Counters, FileFailure, Limits, OverdueCause, SchemaSource,
-    StatementCost, StatementCosts, StoredSql,
+    Access, ClientProfile, Counters, FaultScope, FileFailure, FileRecovery, Limits, OverdueCause,
+    SchemaSource, StatementCost, StatementCosts, StoredSql,
 };
 
 pub struct Session {
@@ -81,6 +83,29 @@ impl Session {
         self.executor.schema_source = Some(source);
     }
 
+    pub fn set_file_recovery(&mut self, file: Arc<Mutex<dyn FileRecovery>>) {
+        self.executor.file_recovery = Some(file);
+    }
+
+    /// Spares the first statement the work that a new schema needs. The faults of the caller's
+    /// [`FaultScope`], in which it has opened the connection, count as part of that work.
+    pub fn load_schema(&mut self) -> rusqlite::Result<()> {
+        self.executor.sandbox.lock().activity = Activity::Internal;
+        let result = self.executor.load_schema();
+        self.executor.end_work(None);
+        result
+    }
+
+    /// Sets how many instructions SQLite runs between two checks for a timeout or a stop.
+    pub fn set_progress_interval(&mut self, instruction_count: i32) -> rusqlite::Result<()> {
+        let executor = &mut self.executor;
+        Sandbox::install_progress_handler(
+            &executor.sandbox,
+            &mut executor.connection,
+            instruction_count,
+        )
+    }
+
     /// Applies to the following requests.
     pub fn set_pacer(&mut self, pacer: Option<Arc<dyn crate::Pacer>>) {
         self.executor.sandbox.lock().progress.pacer = pacer;
@@ -100,18 +125,46 @@ impl Session {
         self.executor.sandbox.lock().profile = profile;
     }
 
-    /// Executes every request, also after one has failed.
+    /// Executes every request, also after one has failed. No statement starts after a stop.
     pub fn execute(&mut self, requests: &[StreamRequest], access: Access) -> Vec<StreamResult> {
+        let _scope = FaultScope::enter();
         self.executor.access = access;
         self.executor.request = Default::default();
         {
             let mut sandbox = self.executor.sandbox.lock();
             sandbox.progress.reset_steps();
             sandbox.depends_on_allocation = false;
+            sandbox.recovery.remaining_statement_count = match inline::is_abortable() {
+                true => self.count_statements(requests),
+                false => 0,
+            };
         }
         self.executor.enforce_transaction_timeout();
         self.response_bytes = 0;
-        self.execute_pipeline(requests)
+        let results = self.execute_pipeline(requests);
+        self.executor.end_work(None);
+        results
+    }
+
+    /// Returns how many statements `requests` may run or describe, other than COMMIT and ROLLBACK.
+    fn count_statements(&self, requests: &[StreamRequest]) -> usize {
+        let is_describe = |request: &&StreamRequest| matches!(request, StreamRequest::Describe(_));
+        let mut count = requests.iter().filter(is_describe).count();
+        self.stored_sql.visit_statements(requests, |sql, _| {
+            let kinds = sql.iter_statements().map(|statement| statement.kind);
+            count += kinds.filter(|kind| *kind != StatementKind::End).count();
+        });
+        count
+    }
+
+    /// Returns a flag that is set while the transaction may have changed the planner's statistics.
+    pub fn share_statistics_flag(&self) -> Arc<AtomicBool> {
+        (self.executor.sandbox.lock().recovery.has_statistics_write).clone()
+    }
+
+    /// Returns whether a fault has ended the stream, which then runs no statement but ROLLBACK.
+    pub fn is_damaged(&self) -> bool {
+        self.executor.sandbox.lock().recovery.is_damaged
     }
 
     /// Returns a flag that is set while every write statement of the transaction is a DELETE.
@@ -194,10 +247,12 @@ impl Session {
         self.executor.sandbox.lock().depends_on_allocation
     }
 
-    /// Rolls back and clears the stream's state. Returns false if the session still differs from
-    /// a new one, and so must not serve another stream.
+    /// Rolls back and clears the stream's state. Returns false if the session may still differ from
+    /// a new one, and so must not serve another stream. Every pool decides by this.
     pub fn reset(&mut self) -> bool {
+        let _scope = FaultScope::enter();
         let is_rolled_back = self.close_stream().is_ok();
+        self.executor.end_work(None);
         (self.is_closed, self.encoded_rows) = (false, None);
         self.set_counters(Counters::default());
         let connection = &self.executor.connection;
@@ -206,6 +261,7 @@ impl Session {
                 .set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, self.initial_foreign_keys)
                 .is_ok()
             && !self.has_stream_state()
+            && !self.executor.sandbox.lock().recovery.is_retired
     }
 
     fn close_stream(&mut self) -> rusqlite::Result<()> {
@@ -317,6 +373,13 @@ impl Session {
         stmt: &Stmt,
         sink: Option<&mut dyn RowSink>,
     ) -> Result<Changes, Error> {
+        if inline::is_abortable() && statement.kind != StatementKind::End {
+            self.executor
+                .sandbox
+                .lock()
+                .recovery
+                .remaining_statement_count -= 1;
+        }
         let (started_at, earlier_rows) = (Instant::now(), self.executor.row_counts.take());
         let result = self.executor.run_statement(statement, stmt, sink);
         let rows = self.executor.row_counts.get();

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use pagefill_hrana::StreamRequest;
-use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::functions::FunctionFlags;
 
 use crate::executor::Executor;
 use crate::generated_rowids::{ROWID_FUNCTION, add_rowid_column};
+use crate::lexer::ParsedStatement;
 use crate::pacing::STEPS_PER_PACE;
+use crate::sandbox::Activity;
 use crate::statement_log::{LoggedStatement, MAX_STEP_COUNT};
 use crate::{Access, Pacer, Session};
 
@@ -39,11 +40,14 @@ impl Pacer for StepLimit {
 /// rowid would delete its row here too, and so reveal that commit.
 fn are_rowids_unused(executor: &Executor, table: &str, last_rowid: i64, row_count: u64) -> bool {
     let sql = format!("SELECT ifnull(max(_rowid_), 0) + ?1 <= ?2 FROM {table}");
-    let run_query = |connection: &Connection| {
-        (connection.prepare_cached(&sql)?)
+    let run_query = || {
+        (executor.connection.prepare_cached(&sql)?)
             .query_row((row_count as i64, last_rowid), |row| row.get(0))
     };
-    executor.run_queries(|connection| Ok(run_query(connection) == Ok(true))) == Ok(true)
+    let statement = Some(ParsedStatement::new(&sql));
+    executor.run_activity(Activity::Statement, statement, || {
+        Ok(run_query() == Ok(true))
+    }) == Ok(true)
 }
 
 /// The state of a session that serves no client, and only repeats the transactions of others.

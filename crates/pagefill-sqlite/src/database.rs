@@ -12,7 +12,7 @@ use pagefill_format::Txid;
 use pagefill_hrana::{StreamRequest, StreamResult};
 use pagefill_runtime::inline::{InlineAbort, run_inline};
 use pagefill_sql::{
-    Access, HeapReserveScope, Intent, Limits, Pacer, Session, set_temporary_file_tenant,
+    Access, FaultScope, HeapReserveScope, Intent, Limits, Pacer, Session, set_temporary_file_tenant,
 };
 use pagefill_storage::run_blocking;
 use pagefill_volume::{Change, Snapshot, Volume};
@@ -229,7 +229,7 @@ pub struct Database {
     published_snapshot: Arc<Mutex<Weak<Snapshot>>>,
     idle_connections: Mutex<Vec<Connection>>,
     pub(crate) idle_verifiers: Mutex<Vec<VerifierConnection>>,
-    /// Whether a connection was opened since the idle ones were last dropped.
+    /// Whether a connection was opened since the pool was last left without one.
     has_connection: AtomicBool,
     spare_permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
@@ -360,25 +360,28 @@ impl Database {
             let file = file.clone();
             Box::new(move || file.lock().take_failure())
         };
+        let _faults = FaultScope::enter();
         let session = open_connection(file.clone()).and_then(|connection| {
             observe_vacuums(&connection, vacuum_page_count);
-            Session::new(connection, self.options.limits.clone(), take_failure)
+            let mut session = Session::new(connection, self.options.limits.clone(), take_failure)?;
+            file.lock().handle = Arc::downgrade(&file);
+            file.lock().find_overdue_cause = session.share_overdue_check();
+            file.lock().has_only_deletes = session.share_delete_flag();
+            file.lock().has_statistics_write = session.share_statistics_flag();
+            let shared = file.clone();
+            let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
+            session.set_data_version_source(Box::new(get_version));
+            session.set_schema_source(file.clone());
+            session.set_file_recovery(file.clone());
+            // If SQLite has ignored a failed read of the statistics, the file fails this read too.
+            session.load_schema().map(|()| session)
         });
         match session {
-            Ok(mut session) => {
-                file.lock().handle = Arc::downgrade(&file);
-                file.lock().find_overdue_cause = session.share_overdue_check();
-                file.lock().has_only_deletes = session.share_delete_flag();
-                let shared = file.clone();
-                let get_version = move || shared.lock().dependency.reveal_snapshot_txid().get();
-                session.set_data_version_source(Box::new(get_version));
-                session.set_schema_source(file.clone());
-                Ok(Connection {
-                    session: session.into(),
-                    inline_budget: None,
-                    file,
-                })
-            }
+            Ok(session) => Ok(Connection {
+                session: session.into(),
+                inline_budget: None,
+                file,
+            }),
             Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
                 Err(FileError::HeapFull)
             }
@@ -392,15 +395,13 @@ impl Database {
 
     /// Rolls back, and keeps the connection for another request if it holds nothing of this one.
     pub fn release_connection(&self, mut connection: Connection) {
-        let is_reusable = connection.session.reset() && has_room_for_caches();
-        let is_expired = {
-            let mut file = connection.file.lock();
-            (file.write_access, file.write_guard) = (None, None);
-            file.is_expired
-        };
+        let is_reusable = connection.reset();
         let mut idle_connections = self.idle_connections.lock();
-        if is_reusable && !is_expired && idle_connections.len() < MAX_IDLE_CONNECTION_COUNT {
+        if is_reusable && idle_connections.len() < MAX_IDLE_CONNECTION_COUNT {
             idle_connections.push(connection);
+        }
+        if idle_connections.is_empty() && has_room_for_caches() {
+            self.has_connection.store(false, Relaxed);
         }
     }
 
@@ -418,19 +419,15 @@ impl Database {
 
     /// Opens a connection and one of run-ahead, so that a standby's first request parses no schema.
     /// They stay open until `release_spare_connections`. It does nothing if too many tenants have some.
+    /// Another call replaces a connection that a fault has closed.
     pub async fn open_spare_connections(self: &Arc<Self>) {
         {
             let mut permit = self.spare_permit.lock();
-            if permit.is_some() || !has_room_for_caches() {
+            if (permit.is_some() && self.has_connection.load(Relaxed)) || !has_room_for_caches() {
                 return;
             }
-            *permit = (self
-                .options
-                .shared
-                .spare_permits
-                .clone()
-                .try_acquire_owned())
-            .ok();
+            let permits = &self.options.shared.spare_permits;
+            *permit = (permit.take()).or_else(|| permits.clone().try_acquire_owned().ok());
             if permit.is_none() {
                 return;
             }
@@ -518,14 +515,23 @@ impl Database {
 }
 
 impl Connection {
-    /// Makes the next request end at its first miss. That request must begin a stream, so that it
-    /// can run again.
+    /// Rolls back, releases the write lock, and returns whether a pool may keep the connection.
+    pub(crate) fn reset(&mut self) -> bool {
+        let is_reusable = self.session.reset() && has_room_for_caches();
+        let mut file = self.file.lock();
+        (file.write_access, file.write_guard) = (None, None);
+        (file.fixed_snapshot, file.lock_state) = (None, LockState::Kept);
+        is_reusable && !file.is_expired
+    }
+
+    /// Makes the next request end at its first miss, or before a statement that a miss could leave half
+    /// done in the connection. That request must begin a stream, so that it can run again.
     pub fn allow_abort(&self) {
         self.file.lock().lock_state = LockState::MayAbort;
     }
 
     /// Like `allow_abort`, for a request on an async worker thread. It also ends after `budget`, and
-    /// wherever it would wait. It must read nothing after a commit.
+    /// wherever it would wait, or commit before its last statement.
     pub fn allow_inline_run(&mut self, budget: Duration) {
         self.allow_abort();
         self.inline_budget = Some(budget);

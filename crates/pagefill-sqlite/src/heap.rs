@@ -20,7 +20,7 @@ use std::{
 };
 
 use pagefill_format::TenantName;
-use pagefill_sql::{admit_allocation, may_use_heap_reserve};
+use pagefill_sql::{Fault, admit_allocation, may_use_heap_reserve, record_fault};
 use rusqlite::ffi;
 
 /// The start of each allocation.
@@ -182,6 +182,7 @@ unsafe fn resize(header: Header, size: c_int, get_block: impl FnOnce() -> *mut u
     } else if may_use_heap_reserve() && reserve.try_charge(new_bytes) {
         (reserve, new_bytes)
     } else {
+        record_fault(Fault::Allocation);
         return ptr::null_mut();
     };
     let block = match growth == 0 || admit_allocation(growth as usize) {
@@ -190,6 +191,7 @@ unsafe fn resize(header: Header, size: c_int, get_block: impl FnOnce() -> *mut u
     };
     if block.is_null() {
         account.refund(charged_bytes);
+        record_fault(Fault::Allocation);
         return ptr::null_mut();
     }
     // The allocation has shrunk, or has moved to the reserve.

@@ -10,7 +10,7 @@ use std::{
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
 use pagefill_runtime::inline;
-use pagefill_sql::{FileFailure, OverdueCause, Pacer, PageAccess, SchemaSource};
+use pagefill_sql::{FileFailure, FileRecovery, OverdueCause, Pacer, PageAccess, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
@@ -68,6 +68,8 @@ pub(crate) struct LiveFile {
     pub is_writing: bool,
     /// Kept by the session: whether every write statement of the transaction is a DELETE.
     pub has_only_deletes: Arc<AtomicBool>,
+    /// Kept by the session: whether the transaction may have changed the planner's statistics.
+    pub has_statistics_write: Arc<AtomicBool>,
     hot_pages: Vec<PageNumber>,
     /// Oldest first. They outlive a transaction, as SQLite's cache does.
     recent_interior_pages: Vec<PageNumber>,
@@ -99,6 +101,8 @@ pub(crate) struct LiveFile {
     pub last_error: Option<FileError>,
     /// Set from a failed read until the session has taken `last_error`, which is then its cause.
     has_failed_read: bool,
+    /// Set from a failed read until the session has found that it left no damage.
+    may_be_damaged: bool,
     /// Set when the request failed only because the volume or its owner changed under it.
     pub is_expired: bool,
 }
@@ -130,6 +134,7 @@ impl LiveFile {
             transaction: None,
             is_writing: false,
             has_only_deletes: Arc::default(),
+            has_statistics_write: Arc::default(),
             hot_pages: Vec::new(),
             recent_interior_pages: Vec::new(),
             misses,
@@ -150,6 +155,7 @@ impl LiveFile {
             pinned_schema: None,
             last_error: None,
             has_failed_read: false,
+            may_be_damaged: false,
             is_expired: false,
         }
     }
@@ -359,6 +365,47 @@ impl LiveFile {
         let error = self.last_error.as_ref().filter(|_| self.has_failed_read);
         error.cloned().map_or(Ok(()), Err)
     }
+
+    /// Increments the schema version in the transaction's page 1, unless SQLite has. Only that makes
+    /// other connections, on any server, read the planner's statistics again.
+    fn increment_schema_version(&mut self) -> Result<(), FileError> {
+        let snapshot = require_transaction(&mut self.transaction)?.snapshot.clone();
+        let mut page = vec![0; self.volume.page_size.get()];
+        self.read(0, &mut page)?;
+        let field = &mut page[SCHEMA_VERSION_OFFSET..][..size_of::<u32>()];
+        let old_version = self.read_schema_version(&snapshot);
+        if let Some(version) = old_version.filter(|version| version.to_be_bytes() == *field) {
+            field.copy_from_slice(&version.wrapping_add(1).to_be_bytes());
+            require_transaction(&mut self.transaction)?.write(0, &page, u64::MAX)?;
+            self.keeps_page_cache = false;
+        }
+        Ok(())
+    }
+
+    fn record_failed_read(&mut self) {
+        (self.may_be_damaged, self.keeps_page_cache) = (true, false);
+    }
+}
+
+impl FileRecovery for LiveFile {
+    fn abort_if_abortable(&mut self) {
+        // Nothing repeats the run of a verifier.
+        if self.lock_state == LockState::MayAbort
+            && self.changes.is_empty()
+            && self.fixed_snapshot.is_none()
+        {
+            self.lock_state = LockState::Aborted;
+        }
+    }
+
+    fn is_aborted(&self) -> bool {
+        self.lock_state == LockState::Aborted
+    }
+
+    fn discard_cached_pages(&mut self, is_clean: bool) {
+        self.keeps_page_cache = false;
+        self.may_be_damaged &= !is_clean;
+    }
 }
 
 impl SchemaSource for LiveFile {
@@ -419,7 +466,7 @@ impl DatabaseFile for LiveFile {
 
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
         // `integrity_check` would wait out the timeout of every missing page.
-        self.check_reads()?;
+        (self.check_reads()).inspect_err(|_| self.record_failed_read())?;
         if !self.keeps_page_cache && invalidate_page_cache(offset, buffer) {
             self.keeps_page_cache = true;
             return Ok(true);
@@ -495,6 +542,7 @@ impl DatabaseFile for LiveFile {
         }
         if let Err(error) = &result {
             (self.last_error, self.has_failed_read) = (Some(error.clone()), true);
+            self.record_failed_read();
         }
         result
     }
@@ -545,9 +593,15 @@ impl DatabaseFile for LiveFile {
         if transaction.written_pages.count_pages() == 0 {
             return Ok(());
         }
+        if self.may_be_damaged {
+            return Err(FileError::Unsupported("a commit after a failed read"));
+        }
         // The quota may have been lowered since pages were spilled.
         let length = transaction.get_length();
         self.check_size_quota(length)?;
+        if self.has_statistics_write.load(Relaxed) {
+            self.increment_schema_version()?;
+        }
         let transaction = require_transaction(&mut self.transaction)?;
         let pages = std::mem::take(&mut transaction.written_pages);
         let snapshot = transaction.snapshot.clone();

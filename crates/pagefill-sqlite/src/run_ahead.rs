@@ -8,7 +8,9 @@ use std::{sync::Arc, time::Instant};
 
 use pagefill_format::{PageSource, btree::read_u32};
 use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult};
-use pagefill_sql::{Access, ClientProfile, Intent, Session, StoredSql, classify_requests};
+use pagefill_sql::{
+    Access, ClientProfile, FaultScope, Intent, SchemaSource, Session, StoredSql, classify_requests,
+};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -65,6 +67,14 @@ struct SpeculativeFile {
     trace: Trace,
 }
 
+impl SchemaSource for SpeculativeFile {
+    fn get_version(&mut self, _should_pin: bool) -> Option<u32> {
+        read_u32(&self.volume.read_page(1).ok()?, SCHEMA_COOKIE_OFFSET)
+    }
+
+    fn unpin_version(&mut self) {}
+}
+
 impl DatabaseFile for SpeculativeFile {
     fn begin_read(&mut self) -> Result<(), FileError> {
         self.transaction = Some(Transaction::begin(&self.volume));
@@ -117,7 +127,7 @@ impl DatabaseFile for SpeculativeFile {
 
 struct Speculator {
     file: Arc<Mutex<SpeculativeFile>>,
-    /// `None` until the schema could be read.
+    /// `None` until the schema could be read, and after a pass that may have damaged it.
     session: Option<Session>,
     /// The schema cookie at which `has_triggers` was last called, and its result.
     triggers: Option<(Option<u32>, bool)>,
@@ -175,6 +185,7 @@ impl RunAhead {
         }
         let started_at = Instant::now();
         let _scope = TenantScope::enter(self.volume.get_tenant());
+        let _faults = FaultScope::enter();
         let idle = self.idle_speculators.lock().pop();
         let Speculator {
             file,
@@ -195,13 +206,15 @@ impl RunAhead {
         file.lock().trace = Trace::new(budget, workload.intent);
         let mut session = session.or_else(|| {
             let connection = open_connection(file.clone()).ok()?;
-            Session::new(connection, self.options.limits.clone(), Box::new(|| None)).ok()
+            let limits = self.options.limits.clone();
+            let mut session = Session::new(connection, limits, Box::new(|| None)).ok()?;
+            session.set_schema_source(file.clone());
+            session.load_schema().ok().map(|()| session)
         });
         let (mut pass_count, mut rows) = (0, Vec::new());
         if let Some(session) = &mut session {
             let copies_rows = workload.intent != Intent::ReadOnly && {
-                let first_page = self.volume.read_page(1).ok();
-                let cookie = first_page.and_then(|page| read_u32(&page, SCHEMA_COOKIE_OFFSET));
+                let cookie = file.lock().get_version(false);
                 triggers.take_if(|(known_cookie, _)| *known_cookie != cookie);
                 (triggers.get_or_insert_with(|| (cookie, has_triggers(session)))).1
             };

@@ -6,7 +6,7 @@ use pagefill_format::{
     PageNumber,
     btree::{BtreePage, DatabaseHeader},
 };
-use pagefill_sql::Intent;
+use pagefill_sql::{Fault, Intent, record_fault};
 use pagefill_volume::{Edge, FetchOptions, ScanDirection, Snapshot, Volume};
 
 use crate::{
@@ -351,6 +351,7 @@ impl Trace {
                 .index_searches
                 .observe_read(location, !self.missed_pages.is_empty())
         {
+            record_fault(Fault::Read);
             page.fill(0);
             return write_index_placeholder(&mut page[..self.usable_size], location, 1)
                 .ok_or(FileError::SpeculationEnded);
@@ -366,6 +367,7 @@ impl Trace {
         let parent = (location.as_ref()).map(|location| location.parent.page_number);
         let is_anchor = parent.is_some_and(|parent| self.outlined_pages.contains(&parent));
         if !is_present {
+            record_fault(Fault::Read);
             if self.full_text.has_missed_segment && !is_full_text && self.sketches.is_enabled() {
                 // Once the segments are there, one more pass finds every page of the true matches.
                 return Err(FileError::SpeculationEnded);

@@ -10,9 +10,7 @@ use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline;
 use pagefill_sql::Verifier;
 
-use crate::{
-    Connection, Database, WriteAdmission, heap::has_room_for_caches, live_file::LockState,
-};
+use crate::{Connection, Database, WriteAdmission, live_file::LockState};
 
 const MAX_IDLE_VERIFIER_COUNT: usize = 4;
 
@@ -42,13 +40,7 @@ impl Database {
     }
 
     fn release_verifier(&self, mut verifier: VerifierConnection) {
-        let connection = &mut verifier.connection;
-        let mut is_reusable = connection.session.reset() && has_room_for_caches();
-        {
-            let mut file = connection.file.lock();
-            (file.fixed_snapshot, file.lock_state) = (None, LockState::Kept);
-            is_reusable &= !file.is_expired;
-        }
+        let is_reusable = verifier.connection.reset();
         let mut idle_verifiers = self.idle_verifiers.lock();
         if is_reusable && idle_verifiers.len() < MAX_IDLE_VERIFIER_COUNT {
             idle_verifiers.push(verifier);

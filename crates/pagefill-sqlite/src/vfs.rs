@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_sql::CANCELLATION_CAUSE;
+use pagefill_sql::{CANCELLATION_CAUSE, Fault, record_fault};
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, ffi};
@@ -256,7 +256,7 @@ unsafe fn call_file(
 ) -> c_int {
     // SAFETY: guaranteed by the caller.
     let mut file = unsafe { &(*handle.cast::<OpenFile>()).file }.lock();
-    match catch_unwind(AssertUnwindSafe(|| operation(&mut *file))) {
+    let code = match catch_unwind(AssertUnwindSafe(|| operation(&mut *file))) {
         Ok(Ok(())) => ffi::SQLITE_OK,
         Ok(Err(error)) => {
             let code = match error {
@@ -268,7 +268,13 @@ unsafe fn call_file(
             code
         }
         Err(_) => error_code,
+    };
+    match (code, error_code) {
+        (ffi::SQLITE_OK, _) | (ffi::SQLITE_BUSY, ffi::SQLITE_IOERR_LOCK) => {}
+        (_, ffi::SQLITE_IOERR_READ) => record_fault(Fault::Read),
+        _ => record_fault(Fault::Write),
     }
+    code
 }
 
 static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {

@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.pipeline_client import PipelineClient, start_single_server
 from support.sql import decode_result, list_outcomes
 
-CASES = [Case(bug=286, expected_failure=".")]
+CASES = [Case(bug=286)]
 RESOURCES = Resources(seconds=40, cores=1)
 
 SEARCH_SECONDS = 30

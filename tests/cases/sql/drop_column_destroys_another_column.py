@@ -13,7 +13,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.pipeline_client import start_single_server
 from support.sql import generate_series
 
-CASES = [Case(bug=285, expected_failure=".")]
+CASES = [Case(bug=285)]
 RESOURCES = Resources(seconds=70, cores=1)
 
 SEARCH_SECONDS = 60

@@ -13,7 +13,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import run_pipeline
 
-CASES = [Case(bug=287, expected_failure="."), Case(bug=287, flags="--rollback", expected_failure=".")]
+CASES = [Case(bug=287), Case(bug=287, flags="--rollback", expected_failure=".")]
 
 QUERY_SQL = "SELECT id, email, balance FROM users"
 DROP_SQL = "ALTER TABLE users DROP COLUMN fax"

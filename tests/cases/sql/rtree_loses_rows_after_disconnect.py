@@ -14,7 +14,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import CLOSE, build_requests, generate_series, try_sql
 
-CASES = [Case(bug=290, expected_failure="."), Case(bug=290, flags="--deadline", expected_failure=".")]
+CASES = [Case(bug=290), Case(bug=290, flags="--deadline", expected_failure=".")]
 
 TABLE_COUNT = 150
 SLOW_SQL = f"{generate_series(20_000_000)} SELECT count(*) FROM series"

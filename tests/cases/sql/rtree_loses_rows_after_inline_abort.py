@@ -10,7 +10,7 @@ import time
 from harness import BugFound, Case, Cluster, Resources, run_case
 from support.pipeline_client import start_single_server
 
-CASES = [Case(bug=289, expected_failure=".")]
+CASES = [Case(bug=289)]
 RESOURCES = Resources(seconds=70, cores=1)
 
 SEARCH_SECONDS = 60

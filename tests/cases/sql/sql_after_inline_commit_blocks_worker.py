@@ -13,9 +13,9 @@ from support.sql import CLOSE, build_count_query, build_requests, generate_serie
 from support.tenant import start_group
 
 CASES = [
-    Case(bug=293, expected_failure="."),
-    Case(bug=293, flags="--savepoint", expected_failure="."),
-    Case(bug=293, flags="--sort", expected_failure="."),
+    Case(bug=293),
+    Case(bug=293, flags="--savepoint"),
+    Case(bug=293, flags="--sort"),
 ]
 RESOURCES = Resources(seconds=60, cores=1.5)
 

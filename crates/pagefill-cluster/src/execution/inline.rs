@@ -23,7 +23,8 @@ use crate::{
 const MIN_OVERRUN: Duration = Duration::from_millis(20);
 const MAX_INLINE_REQUEST_BYTES: usize = 16 << 10;
 
-/// Returns whether a run of `job` can be discarded until its end, and needs no temporary file.
+/// Returns whether a run of `job` needs no temporary file, and is likely to commit only at its end.
+/// The session aborts one that would commit earlier.
 fn is_repeatable(job: &Job) -> bool {
     let requests = &job.workload.requests;
     let uses_spool = |request: &StreamRequest| {

@@ -27,7 +27,7 @@ const TRANSACTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 pub(crate) fn report_expired_stream() -> RequestError {
     ErrorKind::StreamExpired.with_message(
-        "the stream has expired, through idleness or a change of server; \
+        "the stream has expired, through idleness, a change of server or an I/O error; \
          this request was not run, and no transaction is open any more",
     )
 }
@@ -103,7 +103,9 @@ impl Streams {
             return Ok(None);
         };
         let stream = self.suspended.lock().remove(&stream_id);
-        let stream = stream.filter(|stream| !self.is_expired_writer(stream));
+        let stream = stream.filter(|stream| {
+            !self.is_expired_writer(stream) && !stream.connection.session.is_damaged()
+        });
         Ok(Some(stream.ok_or_else(report_expired_stream)?.connection))
     }
 

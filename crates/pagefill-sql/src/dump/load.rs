@@ -109,6 +109,7 @@ impl Executor {
     }
 
     fn replace_definition(&self, rowid: i64, sql: &str) -> Result<(), Error> {
+        self.sandbox.lock().recovery.begin_schema_write();
         // A full-text table writes its pending terms at a savepoint.
         self.run_internal_sql("SAVEPOINT pagefill_flush; RELEASE pagefill_flush")?;
         let version: i32 =

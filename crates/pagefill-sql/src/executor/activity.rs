@@ -6,8 +6,9 @@ use pagefill_hrana::Error;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 
-use super::Executor;
+use super::{Executor, catch_allocation_failure};
 use crate::allocation_guard::{Refusal, guard_allocations};
+use crate::lexer::ParsedStatement;
 use crate::sandbox::Activity;
 use crate::temporary_file::take_temporary_file_error;
 use crate::{Access, CANCELLATION_CAUSE, FileFailure};
@@ -58,21 +59,24 @@ impl Executor {
         &self,
         run: impl FnOnce(&Connection) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.run_activity(Activity::Statement, || run(&self.connection))
+        self.run_activity(Activity::Statement, None, || run(&self.connection))
     }
 
-    pub(super) fn run_activity<T>(
+    /// `run` uses the connection for nothing but `statement`, if there is one.
+    pub fn run_activity<T>(
         &self,
         activity: Activity,
+        statement: Option<ParsedStatement<'_>>,
         run: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         self.start_activity(activity);
-        self.finish_activity(self.run_guarded(run), false)
+        self.finish_activity(self.run_guarded(statement, run), false)
     }
 
     /// Calls `run` under the limits that SQLite's allocator enforces.
     pub(super) fn run_guarded<T>(
         &self,
+        statement: Option<ParsedStatement<'_>>,
         run: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut sandbox = self.sandbox.lock();
@@ -88,12 +92,16 @@ impl Executor {
         let monitor = (sandbox.activity != Activity::TransactionControl)
             .then(|| sandbox.file_call_monitor.clone());
         drop(sandbox);
+        let run = || match statement {
+            Some(_) => self.begin_work(statement).and_then(|()| run()),
+            None => (self.begin_work(None)).and_then(|()| catch_allocation_failure(run)?),
+        };
         let (result, refusal) = guard_allocations(deadline, || match monitor {
             Some(monitor) => monitor.monitor_calls(run),
             None => run(),
         });
         self.sandbox.lock().hard_deadline = None;
-        result.map_err(|error| match refusal {
+        (self.report_ignored_fault(result)).map_err(|error| match refusal {
             Some(Refusal::Timeout) => Error::new("SQLITE_INTERRUPT", "interrupted"),
             Some(Refusal::Stack) => Error::new(
                 "SQLITE_ERROR",
@@ -118,16 +126,24 @@ impl Executor {
             // A write may have gone on without a page. After other failures, nothing can commit.
             (Err(error), _) => is_write || error.code != "SQLITE_IOERR",
             // The interrupt may have come after the statement's last change.
-            (_, Err(error)) => is_write && error.code == "SQLITE_INTERRUPT",
+            (_, Err(error)) if is_write && error.code == "SQLITE_INTERRUPT" => true,
+            // A virtual table may have lost, or half written, what earlier statements left pending.
+            (_, Err(_)) => {
+                let sandbox = self.sandbox.lock();
+                (is_write || sandbox.activity == Activity::TransactionControl)
+                    && sandbox.recovery.find_harmful_fault().is_some()
+            }
             _ => false,
         };
         let result = file_result
             .and_then(|()| result.map_err(|error| self.add_error_cause(error)))
             .and_then(|value| self.check_rollback().map(|()| value));
         // If an outermost RELEASE cannot commit, SQLite rolls back but stays in the transaction.
-        if is_transaction_invalid || self.sandbox.lock().has_rolled_back {
-            self.roll_back_connection()?;
-        }
+        let result = match is_transaction_invalid || self.sandbox.lock().has_rolled_back {
+            true => (self.roll_back_connection().map_err(Error::from)).and(result),
+            false => result,
+        };
+        self.end_work(result.as_ref().err());
         self.unpin_schema_after_transaction();
         result
     }
@@ -158,6 +174,7 @@ impl Executor {
     }
 
     pub(super) fn start_activity(&self, activity: Activity) {
+        self.end_work(None);
         // A rollback can fail to write back pages, which the file discards anyway.
         (self.take_file_failure)();
         self.file_failure.take();

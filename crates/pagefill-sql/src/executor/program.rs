@@ -26,7 +26,7 @@ impl Executor {
     ) -> Result<(), Error> {
         let kind = statement.kind;
         let needs_refresh = match kind {
-            _ if self.sandbox.lock().should_stop.is_some() => false,
+            _ if self.is_speculating() => false,
             StatementKind::Read => !self.can_skip_refresh(statement),
             StatementKind::SchemaWrite => true,
             // Inside the transaction, a refresh would fix its snapshot.
@@ -38,7 +38,8 @@ impl Executor {
             StatementKind::RowWrite => self.sandbox.lock().is_connection_modified,
             _ => false,
         };
-        if needs_refresh {
+        // Outside a transaction, `begin_work` has just compared the versions.
+        if needs_refresh && !(self.connection.is_autocommit() && self.has_loaded_schema()) {
             self.refresh_changed_schema()?;
         }
         if kind == StatementKind::Read || kind.is_write() {
@@ -213,7 +214,7 @@ impl Executor {
         if AlterColumn::parse(sql).is_some() {
             return Ok(DescribeResult::default());
         }
-        self.run_activity(Activity::Describe, || {
+        self.run_activity(Activity::Describe, Some(statement), || {
             // Preparing alone does not notice that another connection has changed the schema.
             if kind != StatementKind::Read || !self.can_skip_refresh(statement) {
                 self.refresh_changed_schema()?;

@@ -7,7 +7,7 @@ use pagefill_hrana::{Col, Error, StreamRequest, Value};
 use super::Session;
 use crate::executor::{Executor, ResultRow, RowSink};
 use crate::lexer::StatementKind;
-use crate::{Access, StoredSql};
+use crate::{Access, FaultScope, StoredSql};
 
 const MAX_SAMPLE_BYTES: u64 = 1 << 20;
 
@@ -39,7 +39,7 @@ impl Session {
 
     /// Runs the queries and writes of `requests` only to make SQLite read the pages that they
     /// need. Ignores batch conditions and errors, skips every other kind of statement, and rolls
-    /// back. The connection's page and schema caches keep what the VFS returned.
+    /// back. A VFS that returns a placeholder must record a [`Fault`](crate::Fault).
     ///
     /// Returns up to `max_row_count` rows, which are only as true as those pages.
     pub fn speculate(
@@ -54,11 +54,16 @@ impl Session {
             max_row_count,
             byte_count: 0,
         };
+        let _scope = FaultScope::enter();
         let counters = self.get_counters();
         let executor = &mut self.executor;
         executor.access = Access::ReadWrite;
         executor.sandbox.lock().progress.reset_steps();
         executor.sandbox.lock().should_stop = Some(should_stop.clone());
+        if executor.connection.is_autocommit() && !executor.has_current_schema() {
+            _ = executor.load_schema();
+            executor.end_work(None);
+        }
         let mut has_written = false;
         stored.visit_statements(requests, |sql, stmt| {
             for statement in sql.iter_statements().take_while(|_| !should_stop()) {
@@ -90,6 +95,7 @@ impl Session {
                 .roll_back()
                 .and(executor.set_lenient(false))
                 .is_ok();
+        executor.end_work(None);
         let mut sandbox = executor.sandbox.lock();
         sandbox.should_stop = None;
         sandbox.is_connection_modified |= !is_restored;

@@ -50,7 +50,8 @@ fn drop_that_orphans_a_row_fails_whatever_precedes_it() {
             );
             let has_transaction = script.contains("BEGIN") || script.contains("SAVEPOINT");
             assert_eq!(session.is_in_transaction(), has_transaction, "{script}");
-            assert!(session.reset() || script.contains("defer"));
+            // No connection is reused after an undone schema change.
+            assert!(!session.reset(), "{script}");
             assert_eq!(
                 query_text(&mut session, "SELECT count(*) FROM child JOIN t USING (id)"),
                 "1"

@@ -72,3 +72,23 @@ fn integrity_check_sees_another_connections_full_text_changes() {
         }
     }
 }
+
+/// SQLite applies the pragma when it prepares it, but expires other statements only when it runs it.
+#[test]
+fn failed_pragma_leaves_no_statement_without_foreign_key_checks() {
+    let database = Database::new();
+    let mut session = database.open_session();
+    let insert = "INSERT INTO child VALUES (7)";
+    let script = "CREATE TABLE child (id REFERENCES t); PRAGMA foreign_keys = OFF";
+    run_script(&mut session, script);
+    run_sql(&mut session, insert).unwrap();
+    let stmt = Stmt::new("PRAGMA foreign_keys = ON", vec![Value::Null]);
+    let result = send_request(
+        &mut session,
+        StreamRequest::Execute { stmt },
+        Access::ReadWrite,
+    );
+    assert_eq!(result.unwrap_err().code, "ARGS_INVALID");
+    assert_eq!(get_error_code(&mut session, insert), "SQLITE_CONSTRAINT");
+    assert!(!session.reset());
+}

@@ -189,4 +189,8 @@ impl Pacer for TimeSlicer {
     fn is_cancelled(&self) -> bool {
         self.progress.is_cancelled.load(Relaxed)
     }
+
+    fn is_stopped(&self) -> bool {
+        !self.check_caller() || self.is_cancelled()
+    }
 }
