@@ -152,8 +152,11 @@ impl Executor {
         }
         let mut sandbox = self.sandbox.lock();
         sandbox.is_connection_modified = was_modified;
+        sandbox.recovery.has_undone_work |= result.is_err();
         // The file of the temporary database keeps its size until the connection closes.
-        sandbox.recovery.retire_connection();
+        if sandbox.has_temporary_objects {
+            sandbox.recovery.retire_connection();
+        }
         drop(sandbox);
         self.set_counters(counters);
         result
@@ -254,8 +257,13 @@ impl Executor {
         old_columns.push(altered_column.clone());
         let old_rowid = old_table.rowid_name.unwrap_or("NULL");
         let old_list = old_columns.join(", ");
+        let user_version: i32 = self.run_queries(|connection| {
+            Ok(connection.query_one("PRAGMA main.user_version", [], |row| row.get(0))?)
+        })?;
         // Renaming a table would rewrite or break what refers to it, so the rows move instead.
         for sql in [
+            // Only a transaction that writes the database gets temporary files as large as that.
+            &format!("PRAGMA main.user_version = {user_version}"),
             &format!("CREATE TEMP TABLE pagefill_rows (pagefill_rowid, {old_list})"),
             &format!("INSERT INTO temp.pagefill_rows SELECT {old_rowid}, {old_list} FROM {target}"),
             &format!("DROP TABLE {target}"),

@@ -50,6 +50,10 @@ struct Effect {
 /// The answers of later requests, and the pages after them.
 type Sequel = (Vec<Answer>, Vec<u64>);
 
+fn may_change_schema(sql: &str) -> bool {
+    (["CREATE", "ALTER", "DROP", "VACUUM"].iter()).any(|keyword| sql.contains(keyword))
+}
+
 struct Search<'a> {
     tenant: &'a Tenant,
     history: History,
@@ -137,7 +141,10 @@ impl Search<'_> {
             expected_answer.is_ok() || is_stream,
             "{sql}: {expected_answer:?}"
         );
-        let schema_changes: &[bool] = if is_stream { &[false] } else { &[false, true] };
+        let schema_changes: &[bool] = match is_stream || !may_change_schema(sql) {
+            true => &[false],
+            false => &[false, true],
+        };
         for index in 0.. {
             for &is_schema_changed in schema_changes {
                 let context = format!("{failure:?} {index}, {history:?}: {sql}");
