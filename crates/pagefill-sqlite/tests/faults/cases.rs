@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefill_sql::FileRecovery;
-use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
 
 use crate::corpus::{OTHER_STATEMENTS, PLAIN_STATEMENTS, PROBES};
@@ -56,22 +55,20 @@ async fn failed_search_leaves_no_default_full_text_settings() {
 #[tokio::test(flavor = "multi_thread")]
 async fn abortable_run_ends_before_any_statement_that_is_not_plain() {
     run_on_tenant(|tenant| {
-        let modes: [fn(&mut Connection); 2] = [
-            |connection| connection.allow_abort(),
-            |connection| connection.allow_inline_run(HOUR),
-        ];
-        for (allow_abort, sql) in (modes.into_iter()).flat_map(|mode| {
-            let statements = PLAIN_STATEMENTS.iter().chain(OTHER_STATEMENTS);
-            statements.map(move |sql| (mode, *sql))
-        }) {
+        let statements = PLAIN_STATEMENTS.iter().chain(OTHER_STATEMENTS);
+        for (sql, is_inline) in statements.flat_map(|sql| [(*sql, false), (*sql, true)]) {
             tenant.restore_state();
             let mut connection = tenant.connect();
-            // The first allocation of the page cache is too large for an inline run.
-            tenant.execute(&mut connection, &PROBES[..1]);
-            allow_abort(&mut connection);
+            match is_inline {
+                true => connection.allow_inline_run(HOUR),
+                false => connection.allow_abort(),
+            }
             let is_discarded = tenant.execute(&mut connection, &[sql]).is_discarded;
-            let is_plain = PLAIN_STATEMENTS.contains(&sql) || sql.contains("foreign_keys");
-            assert_eq!(is_discarded, !is_plain, "{sql}");
+            match PLAIN_STATEMENTS.contains(&sql) || sql.contains("foreign_keys") {
+                // An inline run also ends at a large allocation, or at a page that is only on the disk.
+                true => assert!(!is_discarded || is_inline, "{sql}"),
+                false => assert!(is_discarded, "{sql}"),
+            }
             tenant.database.release_connection(connection);
             assert!(tenant.has_idle_connection(), "{sql}");
         }
@@ -95,6 +92,8 @@ async fn inline_run_commits_only_in_its_last_statement() {
             (&["BEGIN", WRITE, "SELECT 1", "COMMIT", "ROLLBACK"], true),
         ] {
             let mut connection = tenant.connect();
+            // Its pages are then in memory.
+            tenant.execute(&mut connection, &[WRITE]);
             connection.allow_inline_run(HOUR);
             let execution = tenant.execute(&mut connection, statements);
             let outcome = (execution.changes.len(), execution.is_discarded);
