@@ -13,7 +13,7 @@ import signal
 from harness import BugFound, Case, Cluster, run_case, wait_until
 from support.authentication import create_certificate, fetch_certificate
 
-CASES = [Case(bug=356, expected_failure=".")]
+CASES = [Case(bug=356)]
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:
