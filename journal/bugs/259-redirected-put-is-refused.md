@@ -10,5 +10,4 @@
 - **Remedy:** give the redirect's target as `--store-endpoint`, as the case's `--control` does.
 - **Examined again, by reading:** the case's redirect changes the origin, and nothing in a reply tells an intended target
   from another. Only the operator can name it, which `--store-endpoint` already does. No code was written.
-- **Not run:** `reqwest` follows the redirect of a GET. For another origin it removes `Authorization`, but not
-  `x-amz-security-token`. That session token signs nothing without the secret key.
+- **Since [bug 357](357-redirect-gets-security-token.md):** the redirect of a GET is refused too.

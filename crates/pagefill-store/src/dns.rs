@@ -1,15 +1,13 @@
 //! A DNS cache. Without it each new connection of a burst waits for a lookup on a blocking thread.
 
-use std::{
-    collections::HashMap, io, net::IpAddr, panic::AssertUnwindSafe, sync::Arc, time::Duration,
-};
+use std::{collections::HashMap, io, net::IpAddr, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use object_store::client::{DnsFuture, DnsResolver};
 use parking_lot::Mutex;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::time::{Instant, timeout};
 
 /// The time to live of Amazon S3's records.
@@ -29,14 +27,8 @@ struct Entry {
 
 pub(crate) struct CachingResolver {
     look_up_host: LookupFunction,
-    /// By host name. A panic cannot leave an entry half written.
-    entries: AssertUnwindSafe<Mutex<HashMap<String, Entry>>>,
-}
-
-impl std::fmt::Debug for CachingResolver {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("CachingResolver")
-    }
+    /// By host name.
+    entries: Mutex<HashMap<String, Entry>>,
 }
 
 fn look_up_host(host: String) -> BoxFuture<'static, io::Result<Vec<IpAddr>>> {
@@ -50,7 +42,7 @@ impl Default for CachingResolver {
     fn default() -> Self {
         Self {
             look_up_host,
-            entries: AssertUnwindSafe(Mutex::default()),
+            entries: Mutex::default(),
         }
     }
 }
@@ -82,8 +74,18 @@ impl CachingResolver {
     }
 }
 
-impl DnsResolver for CachingResolver {
-    fn resolve(&self, host: &str) -> DnsFuture {
+impl Resolve for CachingResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let lookup = self.resolve_host(name.as_str());
+        Box::pin(async move {
+            let addresses = lookup.await?.into_iter().map(|address| (address, 0u16).into());
+            Ok(Box::new(addresses) as Addrs)
+        })
+    }
+}
+
+impl CachingResolver {
+    fn resolve_host(&self, host: &str) -> BoxFuture<'static, Result<Vec<IpAddr>, Arc<io::Error>>> {
         let (lookup, previous_addresses) = self.join_lookup(host);
         Box::pin(async move {
             let mut addresses = match previous_addresses {
@@ -129,11 +131,11 @@ mod tests {
             ..CachingResolver::default()
         };
         let check_burst = async |expected_number: u8| {
-            let results = try_join_all((0..50).map(|_| resolver.resolve("store"))).await;
+            let results = try_join_all((0..50).map(|_| resolver.resolve_host("store"))).await;
             let expected = vec![IpAddr::from([127, 0, 0, expected_number])];
             assert_eq!(results.unwrap(), vec![expected; 50]);
         };
-        assert!(resolver.resolve("store").await.is_err());
+        assert!(resolver.resolve_host("store").await.is_err());
         check_burst(2).await;
         sleep(TIME_TO_LIVE).await;
         for expected_number in [2, 2, 4] {

@@ -11,14 +11,17 @@ use hyper_util::client::legacy::connect::HttpInfo;
 use object_store::{
     ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-        HttpService, ReqwestConnector,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     },
 };
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
-use crate::{StoreClock, dns::CachingResolver};
+use crate::{
+    StoreClock,
+    dns::CachingResolver,
+    http_client::{BuildError, create_client_builder},
+};
 
 /// This many idle connections stay open. See `journal/store-overload.md`.
 pub(crate) const WARM_CONNECTION_COUNT: usize = 32;
@@ -50,15 +53,22 @@ impl HttpConnector for InspectingConnector {
         if let Some(client) = self.client.get() {
             return Ok(client.clone());
         }
-        let options = (options.clone()).with_dns_resolver(Arc::new(CachingResolver::default()));
-        let warm_options = (options.clone())
-            .with_pool_idle_timeout(WARM_IDLE_TIMEOUT)
-            .with_pool_max_idle_per_host(WARM_CONNECTION_COUNT);
-        let burst_options = options.with_pool_idle_timeout(BURST_IDLE_TIMEOUT);
+        let resolver = Arc::new(CachingResolver::default());
+        let create_pool = |idle_timeout, max_idle_count| -> Result<_, BuildError> {
+            let builder = create_client_builder(options, resolver.clone())?
+                .pool_idle_timeout(idle_timeout)
+                .pool_max_idle_per_host(max_idle_count);
+            Ok(HttpClient::new(builder.build()?))
+        };
+        let convert_error = |source| object_store::Error::Generic {
+            store: "S3",
+            source,
+        };
         let service = InspectingService {
-            warm_pool: ReqwestConnector::default().connect(&warm_options)?,
+            warm_pool: create_pool(WARM_IDLE_TIMEOUT, WARM_CONNECTION_COUNT)
+                .map_err(convert_error)?,
             warm_permits: Semaphore::new(WARM_CONNECTION_COUNT),
-            burst_pool: ReqwestConnector::default().connect(&burst_options)?,
+            burst_pool: create_pool(BURST_IDLE_TIMEOUT, usize::MAX).map_err(convert_error)?,
             clock: self.clock.clone(),
             proxy_page_etag: Mutex::default(),
         };

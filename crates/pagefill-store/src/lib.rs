@@ -21,6 +21,7 @@ mod expiring_map;
 mod fair_queue;
 mod hedging;
 mod http;
+mod http_client;
 mod listing;
 mod miss_control;
 mod options;

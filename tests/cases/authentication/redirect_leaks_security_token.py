@@ -10,7 +10,7 @@ from harness import BINARY, STORE_URL, BugFound, Case, Cluster, run_case
 from support.cluster import import_database
 from support.http_relay import HttpRelay, HttpRequest, HttpResponse
 
-CASES = [Case(bug=357, expected_failure=".")]
+CASES = [Case(bug=357)]
 SECURITY_TOKEN = "example-temporary-credential"
 
 

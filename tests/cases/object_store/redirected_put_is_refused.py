@@ -12,7 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from harness import STORE_URL, BugFound, Case, Cluster, run_case
 
-CASES = [Case(bug=259, expected_failure=r"PutObject: HTTP 307")]
+CASES = [Case(bug=259, expected_failure=r"Object: HTTP 307")]
 
 
 class RedirectHandler(BaseHTTPRequestHandler):
