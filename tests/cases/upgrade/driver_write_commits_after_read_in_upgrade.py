@@ -18,7 +18,7 @@ if sys.executable != os.environ["CLIENT_PYTHON"]:
     os.execv(os.environ["CLIENT_PYTHON"], [os.environ["CLIENT_PYTHON"], *sys.argv])
 import pagefill
 
-CASES = [Case(bug=310, expected_failure="."), Case(bug=310, flags="--delay", expected_failure=".")]
+CASES = [Case(bug=310), Case(bug=310, flags="--delay")]
 DRIVER_TIMEOUT, FAULT_SECONDS = 1, 6
 QUERY = "SELECT count(*) FROM t WHERE value = 'paid'"
 

@@ -18,7 +18,6 @@ use crate::{
     membership::records::Listing,
     message::wire::{Message, Response},
     transport::{tcp::has_common_key, tls::KeyId},
-    version::VersionRange,
 };
 
 /// A starting server tries its keys on this many members. It waits this long for more answers after the first.
@@ -52,8 +51,9 @@ impl KeyRotation {
         else {
             return Ok(());
         };
+        let supported = self.process.options.versions;
         let mut peers: Vec<_> = (listing.iter())
-            .filter(|(_, record)| record.versions != VersionRange::UNNEGOTIATED)
+            .filter(|(_, record)| supported.negotiate(record.versions).is_some())
             .map(|(_, record)| &record.identity)
             .filter(|peer| peer.address != self.process.identity.address)
             .collect();
