@@ -6,7 +6,7 @@ use derive_new::new;
 use pagefill_format::{Seal, Successor, TenantName};
 use pagefill_storage::{CompactionGoal, finish_deletion};
 use pagefill_store::Priority;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     error::{ErrorKind, RequestError},
@@ -25,6 +25,8 @@ use crate::{
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this, the tenant's status still shows the cancelled statement.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delays between the reads of a watched manifest double from 1 s, so it is watched for two minutes.
+const WATCH_READ_COUNT: u32 = 7;
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments, reason = "one for each dependency")]
@@ -145,5 +147,18 @@ impl OwnerOperations {
             Some(replica) => Ok(replica.log.refresh_manifest(Priority::Commit).await?),
             None => Ok(()),
         }
+    }
+
+    /// Reads the manifest of `tenant` a few more times while it is open here.
+    pub fn watch_manifest(&self, tenant: TenantName) {
+        let replicas = self.replicas.clone();
+        self.process.spawn(async move {
+            for exponent in 0..WATCH_READ_COUNT {
+                sleep(Duration::from_secs(1 << exponent)).await;
+                if let Some(replica) = replicas.find_replica(&tenant) {
+                    _ = replica.log.refresh_manifest(Priority::Commit).await;
+                }
+            }
+        });
     }
 }

@@ -19,6 +19,8 @@ use crate::{
 /// Longer than a group of a large cluster takes to replace and fence a failed member.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A change does not wait longer for a server that is to watch the manifest.
+const WATCH_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
@@ -35,16 +37,23 @@ impl TenantCommands {
         check_size_quota(settings.size_quota_bytes)
     }
 
-    /// Returns once every server that may answer for the tenant has read the manifest, or has been
-    /// replaced and fenced. An error names `change`.
+    /// Calls `write_manifest`, and returns once every server that may answer for the tenant has read
+    /// the manifest, or has been replaced and fenced. An error names `change`. If this call is dropped,
+    /// or its server fails, the others find the change by watching the manifest.
     ///
     /// With `affects_reads`, that includes a server whose member record has expired in a partition.
-    async fn announce_manifest(
+    async fn change_manifest(
         &self,
         tenant: &TenantName,
         change: &str,
         affects_reads: bool,
+        write_manifest: impl AsyncFnOnce(TenantBucket) -> Result<(), StorageError>,
     ) -> Result<(), RequestError> {
+        let watchers = self.registry.get_members();
+        let request_watch =
+            |server| (self.peers).send_live(server, Message::WatchManifest(tenant.clone()));
+        _ = timeout(WATCH_TIMEOUT, join_all(watchers.iter().map(request_watch))).await;
+        write_manifest(TenantBucket::new(&self.process.store, tenant)).await?;
         let stored_at = Instant::now();
         let report_unconfirmed = |cause: String| {
             ErrorKind::Unavailable.with_message(format!(
@@ -126,8 +135,8 @@ impl TenantCommands {
         size_quota_bytes: Option<u64>,
     ) -> Result<(), RequestError> {
         check_size_quota(size_quota_bytes)?;
-        (TenantBucket::new(&self.process.store, tenant).set_size_quota(size_quota_bytes)).await?;
-        self.announce_manifest(tenant, "the size quota", false)
+        let write = async move |bucket: TenantBucket| bucket.set_size_quota(size_quota_bytes).await;
+        self.change_manifest(tenant, "the size quota", false, write)
             .await
     }
 
@@ -137,8 +146,9 @@ impl TenantCommands {
         tenant: &TenantName,
         cpu_quota: Option<CpuQuota>,
     ) -> Result<(), RequestError> {
-        (TenantBucket::new(&self.process.store, tenant).set_cpu_quota(cpu_quota)).await?;
-        self.announce_manifest(tenant, "the CPU quota", false).await
+        let write = async move |bucket: TenantBucket| bucket.set_cpu_quota(cpu_quota).await;
+        self.change_manifest(tenant, "the CPU quota", false, write)
+            .await
     }
 
     /// Sets or removes the tenant's statement timeout, and returns once its group enforces that.
@@ -147,8 +157,8 @@ impl TenantCommands {
         tenant: &TenantName,
         timeout: Option<StatementTimeout>,
     ) -> Result<(), RequestError> {
-        (TenantBucket::new(&self.process.store, tenant).set_statement_timeout(timeout)).await?;
-        self.announce_manifest(tenant, "statement_timeout", false)
+        let write = async move |bucket: TenantBucket| bucket.set_statement_timeout(timeout).await;
+        self.change_manifest(tenant, "statement_timeout", false, write)
             .await
     }
 
@@ -158,8 +168,9 @@ impl TenantCommands {
         tenant: &TenantName,
         percent: StandbyCachePercent,
     ) -> Result<(), RequestError> {
-        (TenantBucket::new(&self.process.store, tenant).set_standby_cache_percent(percent)).await?;
-        self.announce_manifest(tenant, "standby_cache_percent", false)
+        let write =
+            async move |bucket: TenantBucket| bucket.set_standby_cache_percent(percent).await;
+        self.change_manifest(tenant, "standby_cache_percent", false, write)
             .await
     }
 
@@ -177,8 +188,8 @@ impl TenantCommands {
                 "the revocation time {issued_before_ms} ms is in the future, and would refuse new tokens too; it is now {now_ms} ms"
             )));
         }
-        (TenantBucket::new(&self.process.store, tenant).revoke_tokens(issued_before_ms)).await?;
-        self.announce_manifest(tenant, "the revocation", true)
+        let write = async move |bucket: TenantBucket| bucket.revoke_tokens(issued_before_ms).await;
+        self.change_manifest(tenant, "the revocation", true, write)
             .await?;
         Ok(issued_before_ms)
     }

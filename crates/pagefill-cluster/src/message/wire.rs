@@ -57,6 +57,8 @@ pub(crate) enum Message {
     GroupBatch(MemberId, Vec<(TenantName, GroupRequest)>),
     /// `Response::Done` says that the receiver has no statement of this tenant.
     ReportStatements(TenantName),
+    /// The sender is about to change the manifest, and may fail before its `RefreshManifest`.
+    WatchManifest(TenantName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -231,6 +231,10 @@ impl Node {
                 (self.owner_operations.refresh_manifest(&tenant).await)
                     .map_or_else(Response::from_error, |()| Response::Done)
             }
+            Message::WatchManifest(tenant) => {
+                self.owner_operations.watch_manifest(tenant);
+                Response::Done
+            }
             Message::ReportUsage(tenant) => (self.usage.report_usage(tenant.as_ref()).await)
                 .map_or_else(Response::from_error, Response::TenantSizes),
             Message::ReportStatements(tenant) => self.usage.report_statements(&tenant),

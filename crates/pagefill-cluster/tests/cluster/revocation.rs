@@ -107,6 +107,39 @@ async fn revocation_outlasts_the_manifest_of_an_isolated_reader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn revocation_takes_effect_soon_or_never_wherever_its_server_stops() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay_ms in (0..500).step_by(40) {
+        let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
+        let (network, nodes) = start_cluster(directory.path(), 4).await;
+        nodes[0].tenants.create_tenant(&tenant).await.unwrap();
+        read_with_token(&nodes[0], &tenant).await.unwrap();
+        for store in network.stores.lock().values() {
+            store.config_mut(|config| {
+                config.wait_get_per_call = Duration::from_millis(100);
+                config.wait_list_per_call = Duration::from_millis(100);
+                config.wait_list_with_delimiter_per_call = Duration::from_millis(100);
+            });
+        }
+        let revocation = nodes[1].tenants.revoke_tokens(&tenant, None);
+        let result = tokio::time::timeout(Duration::from_millis(delay_ms), revocation).await;
+        result.unwrap_err();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let is_revoked = read_with_token(&nodes[0], &tenant).await.is_err();
+        // This makes every server read the manifest.
+        nodes[1]
+            .tenants
+            .set_size_quota(&tenant, None)
+            .await
+            .unwrap();
+        let is_stored = read_with_token(&nodes[0], &tenant).await.is_err();
+        assert_eq!(is_revoked, is_stored, "stopped after {delay_ms} ms");
+        outcomes.insert(is_stored);
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_that_waits_for_the_lock_does_not_outlive_its_token() {
     let (directory, tenant) = (TempDir::new().unwrap(), "app".parse().unwrap());
     let (_network, nodes) = start_cluster(directory.path(), 1).await;
