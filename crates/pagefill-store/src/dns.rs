@@ -78,7 +78,10 @@ impl Resolve for CachingResolver {
     fn resolve(&self, name: Name) -> Resolving {
         let lookup = self.resolve_host(name.as_str());
         Box::pin(async move {
-            let addresses = lookup.await?.into_iter().map(|address| (address, 0u16).into());
+            let addresses = lookup
+                .await?
+                .into_iter()
+                .map(|address| (address, 0u16).into());
             Ok(Box::new(addresses) as Addrs)
         })
     }
