@@ -3,6 +3,8 @@ use std::sync::{Arc, LazyLock};
 
 use pagefill_hrana::{Error, SqlSource, SqlText, Stmt, StreamRequest};
 
+use crate::lexer::StatementKind;
+
 const MAX_TEXT_COUNT: usize = 1000;
 const MAX_TOTAL_BYTES: usize = 32 << 20;
 
@@ -81,6 +83,22 @@ impl StoredSql {
                 _ => {}
             }
         }
+    }
+
+    /// Returns whether `requests` only run or describe queries, and so change nothing in their stream.
+    pub fn has_only_queries(&self, requests: &[StreamRequest]) -> bool {
+        use StreamRequest::{Batch, Describe, Execute, GetAutocommit, Sequence};
+        let mut has_only_queries = requests.iter().all(|request| {
+            matches!(
+                request,
+                Execute { .. } | Batch { .. } | Sequence(_) | Describe(_) | GetAutocommit
+            )
+        });
+        self.visit_statements(requests, |sql, _| {
+            has_only_queries &=
+                (sql.iter_statements()).all(|statement| statement.kind == StatementKind::Read);
+        });
+        has_only_queries
     }
 
     /// Returns the total length of the SQL texts that `requests` may execute or describe.

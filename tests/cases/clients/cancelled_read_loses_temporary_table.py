@@ -11,7 +11,7 @@ from support.c_library import Database
 from support.driver_programs import REPOSITORY_ROOT
 from support.tenant import start_tenant
 
-CASES = [Case(bug=408, expected_failure=".")]
+CASES = [Case(bug=408)]
 
 PROMISE = "Temporary objects do not survive a failover, 60 s of idleness or a failed request of a transaction."
 QUERY = (

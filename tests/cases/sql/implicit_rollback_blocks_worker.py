@@ -11,7 +11,7 @@ from support.http import PIPELINE_PATH, PingMonitor, get_address, get_outcome, p
 from support.sql import build_requests, generate_series
 from support.tenant import start_group
 
-CASES = [Case(bug=382, expected_failure=".")]
+CASES = [Case(bug=382)]
 RESOURCES = Resources(seconds=90, cores=2, memory_gib=5)
 MAX_PING_SECONDS = 0.4
 

@@ -71,7 +71,7 @@ impl Executor {
         };
         connection.allow_inline_run(MAX_SHORT_RUN);
         let copy = Job {
-            connection: Some(connection),
+            connection: Some(connection.into()),
             ..job.create_abortable_copy()
         };
         // The run never waits, and a thread's CPU clock would cost two system calls.

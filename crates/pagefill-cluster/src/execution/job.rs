@@ -12,7 +12,7 @@ use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Access, Intent, has_schema_change};
-use pagefill_sqlite::{Connection, MissStatistics, Workload, WriteGuard};
+use pagefill_sqlite::{MissStatistics, Workload, WriteGuard};
 use pagefill_storage::{run_blocking, run_blocking_with_priority};
 use parking_lot::Mutex;
 use tokio::{
@@ -27,6 +27,7 @@ use crate::{
         keys::RequestName,
         metering::read_thread_cpu_time,
         scheduler::time_slicer::{RunGuard, TimeSlicer},
+        stream_connection::StreamConnection,
         write_admission::WriteChecks,
     },
     message::{
@@ -55,7 +56,7 @@ pub(crate) struct Job {
     pub workload: Arc<Workload>,
     pub baton: Baton,
     pub grant: Grant,
-    pub connection: Option<Connection>,
+    pub connection: Option<StreamConnection>,
     /// Whether the run ends at its first miss, if it has not committed. Needs a new stream.
     pub may_abort: bool,
     /// Every wait before the run ends by then.
@@ -76,7 +77,7 @@ pub(crate) struct Outcome {
     pub inline_abort: Option<InlineAbort>,
     pub body: Bytes,
     /// A stream with state, and its identifier in the response's baton.
-    pub stream: Option<(RequestId, Connection)>,
+    pub stream: Option<(RequestId, StreamConnection)>,
     pub dependency_txid: Txid,
     pub has_committed: bool,
     pub is_expired: bool,
@@ -106,7 +107,7 @@ impl Job {
     }
 
     pub fn holds_write_lock(&self) -> bool {
-        (self.connection.as_ref()).is_some_and(Connection::holds_write_lock)
+        (self.connection.as_ref()).is_some_and(|connection| connection.holds_write_lock())
     }
 
     /// Returns whether the request may write, also by SQL that its stream has stored.
@@ -177,7 +178,7 @@ impl Job {
         let (mut connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
-                None => database.acquire_connection()?,
+                None => database.acquire_connection()?.into(),
             };
             connection.session.set_counters(self.baton.counters);
             connection.session.enable_row_encoding();
@@ -205,7 +206,7 @@ impl Job {
                 self.replica.get_statement_history().add_costs(costs);
                 break (connection, execution, row_counts);
             }
-            database.release_connection(connection);
+            connection.release(database);
             *write_guard = execution.write_guard;
             if self.may_abort {
                 if execution.inline_abort.is_none() {
@@ -232,7 +233,7 @@ impl Job {
             .is_some_and(|slicer| slicer.is_interrupted());
         let refusal = refusal.or_else(|| is_interrupted.then(report_missed_deadline));
         if let Some(error) = refusal.filter(|_| !has_committed) {
-            database.release_connection(connection);
+            connection.release(database);
             *write_guard = execution.write_guard;
             return Err(error);
         }
@@ -257,7 +258,7 @@ impl Job {
         let stream = match stream_id {
             Some(stream_id) => Some((stream_id, connection)),
             None => {
-                database.release_connection(connection);
+                database.release_connection(connection.into_inner());
                 None
             }
         };

@@ -16,6 +16,7 @@ mod scheduler;
 mod schema_change;
 mod sessions;
 mod statement_history;
+mod stream_connection;
 pub(crate) mod streams;
 mod waiter_limit;
 mod write_admission;

@@ -8,7 +8,6 @@ use pagefill_hrana::StreamRequest;
 use pagefill_runtime::LimitScope;
 use pagefill_sql::{Access, Intent};
 use pagefill_sqlite::MissStatistics;
-use pagefill_storage::run_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -18,13 +17,14 @@ use crate::{
         job::{Job, Outcome},
         keys::RequestName,
         scheduler::{Permit, Resource},
+        stream_connection::Reservation,
         streams::{StreamClient, TransactionStart, report_expired_stream},
     },
     message::{
         Pipeline, Reply,
         baton::Baton,
         deadline::{get_start_deadline, limit_wait, report_missed_deadline, run_until_deadline},
-        workload::must_run_once,
+        workload::{has_only_queries, must_run_once},
     },
     peers::request_lease::RequestLease,
     replication::{
@@ -100,12 +100,23 @@ async fn create_owner_job(
         .get_sessions()
         .streams
         .get_transaction_start(&pipeline.baton);
-    let connection = owner.get_sessions().streams.resume(&pipeline.baton)?;
+    let start_deadline = get_start_deadline(pipeline.grant.deadline, arrived_at);
+    let resume = (owner.get_sessions().streams).resume_and_reserve(&pipeline.baton);
+    let (mut connection, guard) = limit_wait(start_deadline, resume).await??;
     let stored_sql = (connection.as_ref()).map(|connection| connection.session.get_stored_sql());
     let workload = pipeline
         .requests
         .load_workload(stored_sql.unwrap_or_default())
         .await?;
+    if let (Some(connection), Some((stream_id, guard))) = (&mut connection, guard)
+        && has_only_queries(&workload).await
+    {
+        connection.reservation = Some(Reservation {
+            owner: Arc::downgrade(owner),
+            stream_id,
+            _guard: guard,
+        });
+    }
     if !connection
         .as_ref()
         .is_some_and(|connection| connection.session.is_in_transaction())
@@ -128,7 +139,7 @@ async fn create_owner_job(
         grant: pipeline.grant,
         connection,
         may_abort: false,
-        start_deadline: get_start_deadline(pipeline.grant.deadline, arrived_at),
+        start_deadline,
         is_urgent: false,
         is_long: false,
         slicer: None,
@@ -305,10 +316,8 @@ impl Executor {
     ) -> Result<Option<Reply>, RunError> {
         if let Err(error) = self.check_grant(replica, pipeline.grant) {
             // The client has abandoned the stream, which would count toward the limit until its timeout.
-            if pipeline.requests.is_only(StreamRequest::Close)
-                && let Ok(Some(connection)) = owner.get_sessions().streams.resume(&pipeline.baton)
-            {
-                run_blocking(move || drop(connection)).await;
+            if pipeline.requests.is_only(StreamRequest::Close) {
+                drop(owner.get_sessions().streams.resume(&pipeline.baton));
             }
             return Err(error.into());
         }

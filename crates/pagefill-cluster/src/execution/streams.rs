@@ -1,7 +1,7 @@
 //! Hrana streams that stay open between requests.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -11,10 +11,11 @@ use pagefill_format::RequestId;
 use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::keys::MAX_RECORDED_RESPONSE_BYTES,
+    execution::{keys::MAX_RECORDED_RESPONSE_BYTES, stream_connection::StreamConnection},
     message::{baton::Baton, idempotency::IdempotencyKey},
     peers::request_lease::RequestLease,
     replication::commit::get_upload_allowance,
@@ -30,6 +31,11 @@ pub(crate) fn report_expired_stream() -> RequestError {
         "the stream has expired, through idleness, a change of server or an I/O error; \
          this request was not run, and no transaction is open any more",
     )
+}
+
+/// A cursor that has committed cannot run again, so a handover waits for it as for a transaction.
+fn is_unfinished(connection: &Connection) -> bool {
+    connection.session.is_in_transaction() || connection.session.has_spool()
 }
 
 /// Both fields are unset while the transaction's first request runs.
@@ -76,17 +82,21 @@ impl StreamClient {
 }
 
 struct Stream {
-    connection: Connection,
+    connection: StreamConnection,
     transaction_start: Option<Arc<TransactionStart>>,
     /// The response that holds its baton, for a retry of that request.
     response: Option<Bytes>,
     client: Option<StreamClient>,
+    /// Whether its client has already used the baton, for a read that got no response.
+    is_restored: bool,
     expires_at: Instant,
 }
 
 #[derive(Default)]
 pub(crate) struct Streams {
     suspended: Mutex<BTreeMap<RequestId, Stream>>,
+    /// The resumed streams that may be suspended again with the same baton, until the token is cancelled.
+    reserved: Mutex<BTreeMap<RequestId, CancellationToken>>,
     /// Each request that is running in an interactive transaction holds a clone.
     running_transactions: Arc<()>,
     /// Of each open transaction, and of each running request that may open one.
@@ -98,7 +108,7 @@ pub(crate) struct Streams {
 
 impl Streams {
     /// Takes the connection of `baton`, if it has one.
-    pub fn resume(&self, baton: &Baton) -> Result<Option<Connection>, RequestError> {
+    pub fn resume(&self, baton: &Baton) -> Result<Option<StreamConnection>, RequestError> {
         let Some(stream_id) = baton.get_stream_id() else {
             return Ok(None);
         };
@@ -107,6 +117,47 @@ impl Streams {
             !self.is_expired_writer(stream) && !stream.connection.session.is_damaged()
         });
         Ok(Some(stream.ok_or_else(report_expired_stream)?.connection))
+    }
+
+    /// Like `resume`, but first waits for an earlier request that has reserved the stream. Outside a
+    /// transaction, it reserves the stream until the guard is dropped.
+    pub async fn resume_and_reserve(
+        &self,
+        baton: &Baton,
+    ) -> Result<(Option<StreamConnection>, Option<(RequestId, DropGuard)>), RequestError> {
+        let Some(stream_id) = baton.get_stream_id() else {
+            return Ok((None, None));
+        };
+        loop {
+            let earlier_token = {
+                let mut reserved = self.reserved.lock();
+                reserved.retain(|_, token| !token.is_cancelled());
+                match reserved.entry(stream_id) {
+                    Entry::Occupied(entry) => entry.get().clone(),
+                    Entry::Vacant(entry) => {
+                        let connection = self.resume(baton)?;
+                        let guard = (connection.as_ref())
+                            .filter(|connection| !is_unfinished(connection))
+                            .map(|_| entry.insert(CancellationToken::new()).clone().drop_guard());
+                        return Ok((connection, Some(stream_id).zip(guard)));
+                    }
+                }
+            };
+            earlier_token.cancelled().await;
+        }
+    }
+
+    /// Suspends a reserved stream again, with the baton that resumed it.
+    pub fn restore_stream(&self, stream_id: RequestId, connection: Connection) {
+        let stream = Stream {
+            connection: connection.into(),
+            transaction_start: None,
+            response: None,
+            client: None,
+            is_restored: true,
+            expires_at: Instant::now() + STREAM_IDLE_TIMEOUT,
+        };
+        self.suspended.lock().insert(stream_id, stream);
     }
 
     /// Makes `has_open_transaction` true until the result is dropped.
@@ -163,7 +214,7 @@ impl Streams {
     pub fn find_response(&self, request_id: RequestId) -> Option<Bytes> {
         let mut streams = self.suspended.lock();
         let stream = streams.get_mut(&request_id)?;
-        if stream.response.is_none() {
+        if stream.response.is_none() && !stream.is_restored {
             stream.expires_at = Instant::now();
         }
         stream.response.clone()
@@ -174,7 +225,7 @@ impl Streams {
         let mut streams = self.suspended.lock();
         (stream_ids
             .into_iter()
-            .filter_map(|id| Some(streams.remove(&id)?.connection)))
+            .filter_map(|id| Some(streams.remove(&id)?.connection.into_inner())))
         .collect()
     }
 
@@ -191,7 +242,7 @@ impl Streams {
     pub fn take_if_silent(&self, stream_id: RequestId, heard_at: Instant) -> Option<Connection> {
         let mut streams = self.suspended.lock();
         (streams.get(&stream_id)?.client.as_ref()).filter(|client| client.heard_at == heard_at)?;
-        Some(streams.remove(&stream_id)?.connection)
+        Some(streams.remove(&stream_id)?.connection.into_inner())
     }
 
     pub fn replace_client(&self, stream_id: RequestId, client: StreamClient) {
@@ -219,16 +270,14 @@ impl Streams {
     pub fn suspend(
         &self,
         stream_id: RequestId,
-        connection: Connection,
+        mut connection: StreamConnection,
         response: &Bytes,
         client: Option<StreamClient>,
         transaction_timeout: Duration,
         transaction_start: Option<Arc<TransactionStart>>,
     ) {
-        // A cursor that has committed cannot run again, so a handover waits for it as for a transaction.
-        let is_unfinished =
-            connection.session.is_in_transaction() || connection.session.has_spool();
-        let mut transaction_start = transaction_start.filter(|_| is_unfinished);
+        connection.reservation = None;
+        let mut transaction_start = transaction_start.filter(|_| is_unfinished(&connection));
         if let Some(start) = &mut transaction_start {
             let begin_time = connection.session.get_transaction_begin_time();
             // The request has ended one transaction and begun another. That passes no gate, so once
@@ -255,6 +304,7 @@ impl Streams {
                 heard_at: client.heard_at + get_upload_allowance(response.len() as u64),
                 ..client
             }),
+            is_restored: false,
             expires_at: Instant::now() + timeout,
         };
         let holds_write_lock = stream.connection.holds_write_lock();
@@ -274,7 +324,7 @@ impl Streams {
                     || (stream.client.as_ref()).is_some_and(StreamClient::has_left)
                     || self.is_expired_writer(stream)
             })
-            .map(|(_, stream)| stream.connection)
+            .map(|(_, stream)| stream.connection.into_inner())
             .collect()
     }
 

@@ -262,6 +262,14 @@ pub(crate) async fn must_run_once(workload: &Arc<Workload>) -> bool {
     run_parser(sql_bytes, predict).await
 }
 
+/// Returns whether `workload` leaves the state of its stream as it is.
+pub(crate) async fn has_only_queries(workload: &Arc<Workload>) -> bool {
+    let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
+    let workload = workload.clone();
+    let classify = move || workload.stored_sql.has_only_queries(&workload.requests);
+    run_parser(sql_bytes, classify).await
+}
+
 /// Unlike `Workload::intent`, this resolves the SQL that earlier requests of the stream have stored.
 pub(crate) async fn has_write_statement(workload: &Arc<Workload>) -> bool {
     let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);

@@ -130,6 +130,29 @@ async fn write_whose_client_has_left_releases_the_write_lock() {
     assert_row_count(&nodes[0], &tenant, 2).await;
 }
 
+#[tokio::test]
+async fn cancelled_query_keeps_its_stream_and_cancelled_write_ends_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_network, nodes) = start_cluster(directory.path(), 2).await;
+    let tenant = create_tenant(&nodes[0], "app").await;
+    let endless_read = ENDLESS_WRITE.trim_start_matches("INSERT INTO item");
+    for node in &nodes {
+        let mut stream = Stream::new(node, &tenant);
+        let create_table = ["CREATE TEMP TABLE selection (id)"];
+        stream.execute(&create_table).await.unwrap();
+        for (sql, expected) in [
+            (endless_read, None),
+            (ENDLESS_WRITE, Some(ErrorKind::StreamExpired)),
+        ] {
+            let statements = [sql];
+            let request = timeout(Duration::from_secs(2), stream.execute(&statements));
+            request.await.unwrap_err();
+            let result = stream.execute(&["INSERT INTO selection VALUES (1)"]).await;
+            assert_eq!(result.err().map(|error| error.kind), expected);
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn write_that_waits_for_the_lock_is_known_to_have_failed_at_its_deadline() {
     let directory = tempfile::tempdir().unwrap();
