@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import BugFound, Case, RequestError, Resources, run_case
 
-CASES = [Case(bug=52, expected_failure=r"expected a call with one path to end.*got TRANSPORT")]
+CASES = [Case(bug=52)]
 
 RESOURCES = Resources(cores=1)
 

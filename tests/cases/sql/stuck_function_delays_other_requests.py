@@ -1,7 +1,7 @@
-"""A call that no timeout stops keeps the write lock, and the commit that precedes it in its request stays undurable.
+"""A call that outlasts the timeout keeps the write lock, and the commit that precedes it in its request stays undurable.
 
 Trigger: one request has an INSERT, an FTS4 matchinfo() with 300 phrases on a large row, and another INSERT.
-Expected: others read the first row and write while the call runs, and the second INSERT is refused.
+Expected: others read the first row and write within 4 s, the call is interrupted, and both INSERTs commit.
 `--answer` also expects the call to end soon after the timeout of 1 s. `--control` uses one phrase or path.
 `--answer --json` calls json_extract() with 999 paths into 7 million elements instead.
 """
@@ -16,8 +16,8 @@ from support.sql import run_pipeline
 
 CASES = [
     Case(bug=52),
-    Case(bug=52, flags="--answer", expected_failure=r"expected the call to end.*got TRANSPORT"),
-    Case(bug=52, flags="--answer --json", expected_failure=r"expected the call to end.*got TRANSPORT"),
+    Case(bug=52, flags="--answer"),
+    Case(bug=52, flags="--answer --json"),
 ]
 
 RESOURCES = Resources(cores=1)
@@ -63,8 +63,8 @@ def check_other_requests(cluster: Cluster, is_control: bool) -> str:
         duration = round(time.monotonic() - started_at, 1)
     results, [(total,)] = request.result(), cluster.execute_sql("acme", "SELECT sum(x) FROM t")
     summary = f"the others took {duration} s; the request returned {results}; the sum is {total}"
-    if duration > 4 or total != (7 if is_control else 3):
-        raise BugFound(f"expected a read and a write within 4 s, and only the first INSERT; {summary}")
+    if duration > 4 or total != 7 or ("SQLITE_INTERRUPT" in str(results[1])) == is_control:
+        raise BugFound(f"expected a read and a write within 4 s, an interrupt and both INSERTs; {summary}")
     return summary
 
 

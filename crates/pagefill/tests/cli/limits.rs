@@ -293,7 +293,7 @@ async fn connections_of_a_tenant_over_its_heap_share_leave_heap_for_another() {
 }
 
 #[tokio::test]
-async fn stuck_function_delays_neither_the_commits_of_its_request_nor_other_writes() {
+async fn slow_function_is_interrupted_and_the_commits_of_its_request_stand() {
     let fixture = Fixture::new().await;
     let (mut cluster, client) =
         start_server_with_tenant(&fixture, &["--statement-timeout=2s"]).await;
@@ -326,10 +326,11 @@ async fn stuck_function_delays_neither_the_commits_of_its_request_nor_other_writ
             .await
             .unwrap();
     };
-    tokio::select! {
-        result = client.execute_pipeline("acme", &statements) => panic!("the query ended: {result:?}"),
-        () = read_and_write => {}
-    }
+    let (result, ()) = tokio::join!(client.execute_pipeline("acme", &statements), read_and_write);
+    assert!(
+        format!("{result:?}").contains("SQLITE_INTERRUPT"),
+        "{result:?}"
+    );
     let server = &mut cluster.servers[0];
     server.wipe().await.unwrap();
     server.start().await.unwrap();

@@ -147,6 +147,37 @@ fn full_text_functions_stop_at_the_timeout() {
 }
 
 #[test]
+fn fts4_and_json_functions_stop_at_the_timeout() {
+    let database = Database::new();
+    let script = r#"CREATE VIRTUAL TABLE words USING fts4 (body);
+        INSERT INTO words VALUES (replace(printf('%.*c', 100000, 'a'), 'a', 'a '));
+        CREATE TABLE documents AS SELECT
+            jsonb('{' || replace(printf('%.*c', 1000000, 'a'), 'a', '"a":1,') || '"b":1}') AS body,
+            '$."' || replace(printf('%.*c', 100000, 'a'), 'a', '\' || char(10)) || 'x"' AS path"#;
+    database.connect().execute_batch(script).unwrap();
+    let limits = Limits {
+        statement_timeout: Duration::from_millis(100),
+        ..Limits::default()
+    };
+    let matches = format!("words WHERE words MATCH '{}'", ["a"; 300].join(" OR "));
+    let (paths, edits) = (["'$.b'"; 900].join(","), ["'$.b', 2"; 450].join(","));
+    for sql in [
+        format!("SELECT snippet(words, '[', ']', '...', -1, 64) FROM {matches}"),
+        format!("SELECT matchinfo(words, 's') FROM {matches}"),
+        format!("SELECT matchinfo(words, printf('%.*c', 2000, 'x')) FROM {matches}"),
+        format!("SELECT matchinfo(words, printf('%.*c', 2000, 'y')) FROM {matches}"),
+        format!("SELECT json_extract(body, {paths}) FROM documents"),
+        format!("UPDATE documents SET body = jsonb_set(body, {edits})"),
+        "SELECT body ->> path FROM documents".into(),
+        "SELECT value FROM documents, json_each(body, documents.path)".into(),
+    ] {
+        let mut session = database.open_limited_session(limits.clone());
+        let code = get_error_code(&mut session, &sql);
+        assert_eq!(code, "SQLITE_INTERRUPT", "{sql:.80}");
+    }
+}
+
+#[test]
 fn full_text_functions_return_the_results_of_sqlite() {
     let script = "CREATE VIRTUAL TABLE words USING fts5 (title, body);
                   INSERT INTO words VALUES ('a b', replace(printf('%.*c', 500, 'a'), 'a', 'a c. ') || 'b a'), ('c', 'b')";
