@@ -1,6 +1,6 @@
 //! Removes the values from a statement, so that statements which differ only in those are equal.
 
-use crate::lexer::locate_tokens;
+use crate::lexer::{REQUOTED_MARKER, Token, is_any_keyword, locate_tokens, split_tokens};
 
 /// A longer shape loses its middle, which in an ORM's query is the list of columns.
 const MAX_SHAPE_BYTES: usize = 1024;
@@ -27,6 +27,55 @@ fn is_value_part(previous: &str, token: &str) -> bool {
     }
 }
 
+/// Finds the positions where the grammar allows no expression. Elsewhere, a token in double quotes may be a string.
+#[derive(Default)]
+struct NamePositions<'a> {
+    /// The last two tokens.
+    previous: [&'a str; 2],
+    /// Whether the tokens since INTO are a table's name and a part of its column list.
+    is_in_insert_target: bool,
+    /// The depth of the current SET clause.
+    assignment_depth: Option<usize>,
+}
+
+impl<'a> NamePositions<'a> {
+    /// Returns whether `token`, which `rest` follows, can only be a name.
+    fn add_token(&mut self, token: &Token<'a>, rest: &str) -> bool {
+        const KEYWORDS: [&str; 10] = [
+            "AS",
+            "COLUMN",
+            "INDEX",
+            "INTO",
+            "JOIN",
+            "SAVEPOINT",
+            "SET",
+            "TABLE",
+            "UPDATE",
+            ".",
+        ];
+        let (text, [earlier, previous]) = (token.text, self.previous);
+        self.previous = [previous, text];
+        if text.starts_with(['"', '`']) {
+            let next = split_tokens(rest).next().unwrap_or_default();
+            return self.is_in_insert_target
+                || matches!(next, "." | "(")
+                || is_any_keyword(previous, &KEYWORDS)
+                || is_any_keyword(previous, &["FROM"]) && !is_any_keyword(earlier, &["DISTINCT"])
+                || (previous, next) == (",", "=") && self.assignment_depth == Some(token.depth);
+        }
+        if is_any_keyword(text, &["INTO"]) {
+            self.is_in_insert_target = !is_any_keyword(previous, &["VACUUM"]);
+        } else if is_any_keyword(text, &[")", "SELECT", "VALUES", "WITH"]) {
+            self.is_in_insert_target = false;
+        } else if is_any_keyword(text, &["SET"]) {
+            self.assignment_depth = Some(token.depth);
+        } else if is_any_keyword(text, &[";", "FROM", "RETURNING", "WHERE"]) {
+            self.assignment_depth.take_if(|depth| *depth == token.depth);
+        }
+        false
+    }
+}
+
 /// Returns `sql` without comments, and with `?` for each literal and parameter. Of a list after `IN`
 /// it keeps one value, and of `VALUES` one row.
 pub(crate) fn compute_shape(sql: &str) -> String {
@@ -34,10 +83,12 @@ pub(crate) fn compute_shape(sql: &str) -> String {
     let (mut previous, mut end, mut is_in_value) = ("", 0, false);
     // The depth of the current `VALUES`, and whether its first row has ended.
     let mut rows: Option<(usize, bool)> = None;
+    let mut name_positions = NamePositions::default();
     for token in locate_tokens(sql) {
         let (text, has_gap) = (token.text, token.range.start > end);
         let previous = std::mem::replace(&mut previous, text);
-        end = token.range.end;
+        let is_requoted = sql[token.range.end..].starts_with(REQUOTED_MARKER);
+        end = token.range.end + usize::from(is_requoted) * REQUOTED_MARKER.len();
         if is_in_value && !has_gap && is_value_part(previous, text) {
             continue;
         }
@@ -55,7 +106,9 @@ pub(crate) fn compute_shape(sql: &str) -> String {
         let is_sign = text == "-"
             && matches!(previous, "=" | "<" | ">" | "(" | ",")
             && rest.starts_with(|character: char| character.is_ascii_digit());
-        is_in_value = is_sign || is_value_start(text, rest);
+        let is_name = name_positions.add_token(&token, rest);
+        let may_be_string = !is_name && (is_requoted || text.starts_with('"'));
+        is_in_value = is_sign || may_be_string || is_value_start(text, rest);
         if is_in_value && previous == "," && continues_list(&shape) {
             shape.pop();
             continue;
@@ -119,6 +172,18 @@ mod tests {
                 "WITH t AS (VALUES (1), (2)), u AS (SELECT 3) SELECT 'unterminated",
                 "WITH t AS (VALUES (?)), u AS (SELECT ?) SELECT ?",
             ),
+            (
+                r#"INSERT INTO "t" ("a", "b") VALUES ("v", f("v")) RETURNING "t"."a" AS "c", "v""#,
+                r#"INSERT INTO "t" ("a", "b") VALUES (?, f(?)) RETURNING "t"."a" AS "c", ?"#,
+            ),
+            (
+                r#"UPDATE "t" SET "a" = "v", "b" = f(1, "v" = b) WHERE a IS DISTINCT FROM "v""#,
+                r#"UPDATE "t" SET "a" = ?, "b" = f(?, ? = b) WHERE a IS DISTINCT FROM ?"#,
+            ),
+            (
+                r#"DELETE FROM `t`/*"*/ WHERE `a` IN (`v`/*"*/, "v")"#,
+                "DELETE FROM `t` WHERE `a` IN (?)",
+            ),
         ] {
             assert_eq!(compute_shape(sql), expected);
         }
@@ -127,12 +192,12 @@ mod tests {
     #[test]
     fn long_shape_keeps_its_start_and_end() {
         let create_shape = |column_count| {
-            let columns = "\"é\", ".repeat(column_count);
+            let columns = "é, ".repeat(column_count);
             compute_shape(&format!("SELECT {columns}a FROM t WHERE id = 7"))
         };
         for (column_count, expected_end) in [(500, "FROM t WHERE id = ?"), (50_000, "...")] {
             let shape = create_shape(column_count);
-            assert!(shape.starts_with("SELECT \"é\"") && shape.ends_with(expected_end));
+            assert!(shape.starts_with("SELECT é") && shape.ends_with(expected_end));
             assert!(shape.capacity() <= MAX_SHAPE_BYTES, "{}", shape.capacity());
         }
     }

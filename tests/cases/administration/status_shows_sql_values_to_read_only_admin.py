@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BugFound, Case, Cluster, run_case, send_request
 from support.authentication import create_tenant, start_cluster
 
-CASES = [Case(bug=359, expected_failure=".")]
+CASES = [Case(bug=359)]
 VALUE = "customer-4711@example.com"
 QUERY = (
     "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 20000000) "

@@ -7,7 +7,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import start_driver
 from support.tenant import start_group
 
-CASES = [Case(bug=359, expected_failure=".")]
+CASES = [Case(bug=359)]
 VALUE = "card 0000-1111-2222-3333"
 
 

@@ -115,7 +115,7 @@ pub struct TenantStatus {
 /// The running statement of a transaction that changes the schema, or a running VACUUM.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SchemaChangeStatus {
-    /// Its first 1,000 bytes.
+    /// Its first 1,000 bytes. Empty for a read-only admin token.
     pub sql: String,
     pub elapsed_ms: u64,
     pub read_page_count: u64,

@@ -10,7 +10,7 @@ use super::{
 };
 
 /// Follows each requoted name. SQLite names a result column after its expression's text, with comments.
-const REQUOTED_MARKER: &str = "/*\"*/";
+pub const REQUOTED_MARKER: &str = "/*\"*/";
 
 impl<'a> ParsedStatement<'a> {
     /// Returns the text to run in place of a query or a row write. Pass the names of its result

@@ -14,7 +14,7 @@ mod usage;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -75,6 +75,11 @@ async fn require_admin_token(
     let body = read_body(body, MAX_BODY_BYTES, |_| Ok(())).await?;
     authorize()?;
     Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+/// A read-only admin token can read no tenant, and so none of their SQL.
+fn may_read_statements(authenticator: &Authenticator, headers: &HeaderMap) -> bool {
+    (authenticator.authorize_admin(get_bearer_token(headers), Permission::ReadWrite)).is_ok()
 }
 
 /// A fleet's list is tens of megabytes of JSON, too much to encode on an async worker thread.

@@ -3,21 +3,21 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use axum::Json;
-use axum::http::{StatusCode, header::LINK};
+use axum::http::{HeaderMap, StatusCode, header::LINK};
 use axum::response::{IntoResponse, Response};
-use pagefill_cluster::{Node, Operation, TenantStatus};
+use axum::{Extension, Json};
+use pagefill_cluster::{Node, Operation, TenantListEntry, TenantStatus};
 use pagefill_format::{Epoch, TenantName};
 use pagefill_storage::RestoreTarget;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::encode_large_json;
 use super::request::{AdminRequest, JsonResult, NoFields, TenantPath};
 use super::tenant_fields::TenantFields;
 use super::undo::{Creation, resolve_target};
-use crate::ApiError;
+use super::{encode_large_json, may_read_statements};
+use crate::{ApiError, Authenticator};
 
 /// Defines the handler of an operation that the tenant's owner performs.
 macro_rules! define_operation {
@@ -109,10 +109,19 @@ struct ListParameters {
 #[utoipa::path(get, path = "/admin/v1/tenants",
     params(ListParameters), responses((status = 200, description = "Success", body = Vec<TenantStatus>)))]
 async fn list_tenants(
+    Extension(authenticator): Extension<Authenticator>,
+    headers: HeaderMap,
     AdminRequest { node, query, .. }: AdminRequest<NoFields, ListParameters>,
 ) -> Result<Response, ApiError> {
     let limit = query.limit.map_or(usize::MAX, NonZeroUsize::get);
-    let (entries, end) = node.status.list_tenant_page(query.after, limit).await?;
+    let (mut entries, end) = node.status.list_tenant_page(query.after, limit).await?;
+    if !may_read_statements(&authenticator, &headers) {
+        for entry in &mut entries {
+            if let TenantListEntry::Reported(status) = entry {
+                remove_sql(status);
+            }
+        }
+    }
     let link = end.map(|end| [(LINK, format!(r#"<?after={end}&limit={limit}>; rel="next""#))]);
     Ok((link, encode_large_json(entries).await).into_response())
 }
@@ -143,6 +152,8 @@ enum TenantResponse {
 #[utoipa::path(get, path = "/admin/v1/tenants/{tenant}",
     params(TenantParameters), responses((status = 200, description = "Success", body = TenantResponse)))]
 async fn get_tenant(
+    Extension(authenticator): Extension<Authenticator>,
+    headers: HeaderMap,
     TenantPath(tenant): TenantPath,
     AdminRequest { node, query, .. }: AdminRequest<NoFields, TenantParameters>,
 ) -> JsonResult<TenantResponse> {
@@ -150,8 +161,20 @@ async fn get_tenant(
         Some(TenantField::Epoch) => TenantResponse::Epoch {
             epoch: node.status.read_tenant_epoch(&tenant).await?.get(),
         },
-        None => TenantResponse::Status(node.status.get_tenant_status(&tenant).await?.into()),
+        None => {
+            let mut status = node.status.get_tenant_status(&tenant).await?;
+            if !may_read_statements(&authenticator, &headers) {
+                remove_sql(&mut status);
+            }
+            TenantResponse::Status(status.into())
+        }
     }))
+}
+
+fn remove_sql(status: &mut TenantStatus) {
+    if let Some(change) = &mut status.schema_change {
+        change.sql.clear();
+    }
 }
 
 /// Creates a tenant, empty or as a fork of `seed`.

@@ -12,9 +12,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::encode_large_json;
 use super::request::{AdminRequest, NoFields};
-use crate::{ApiError, Authenticator, Permission, TimeArgument, get_bearer_token};
+use super::{encode_large_json, may_read_statements};
+use crate::{ApiError, Authenticator, TimeArgument};
 
 const DEFAULT_SINCE: &str = "1h ago";
 
@@ -62,11 +62,8 @@ async fn get_usage(
         let message = format!("since ({since}) must be earlier than until ({until})");
         return Err(ApiError::invalid_request(message));
     }
-    // Such a token can read no tenant, and a string in double quotes cannot be told from a name.
-    let token = get_bearer_token(&headers);
-    let is_read_only = (authenticator.authorize_admin(token, Permission::ReadWrite)).is_err();
     let query = UsageQuery {
-        includes_statements: !is_read_only,
+        includes_statements: may_read_statements(&authenticator, &headers),
         tenant: parameters.tenant,
         range_ms: since_ms..until_ms,
         order: parameters.sort,
