@@ -46,7 +46,7 @@ unwraps `String::from_utf8` on the body of an HTTP error. A script therefore get
 The exception prints the body as decimal bytes, so it cannot name the replacement. The server's log and `docs/clients.md` do,
 and so does every other call of that connection. I looked for a panic that prints text, such as a slice of `base_url` off a
 character boundary, and found none. The refusal follows the whole body, because an early response can reset the connection, and
-that error is hidden too. A script with an invalid token or a body over the limit still fails silently, as it did before.
+that error is hidden too. An error that precedes the refusal, such as that of an invalid token, gets such a body too.
 
 ## What was deleted, and what stays
 

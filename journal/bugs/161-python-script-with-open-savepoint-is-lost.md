@@ -19,3 +19,7 @@
 - **Rejected:** an absolute `base_url` could carry the stream's identity. Behind a proxy the server does not know its
   public URL, and a wrong guess sends the token to another address or without TLS. Committing the script at the close
   would store writes that the program then rolls back.
+- **Errors before the refusal,** such as that of an invalid token, now get the body that `executescript` cannot hide.
+- **No fix is possible** for the refused driver's silent scripts. With `VACUUM` in the script, or without a connection, it sends no
+  request and `executescript` discards its own error. `tests/cases/clients/python_libsql_discards_script.py` shows that the
+  driver sends no request, and stays an expected failure.

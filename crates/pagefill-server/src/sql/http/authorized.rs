@@ -9,7 +9,7 @@ use pagefill_sql::ClientProfile;
 use serde::de::DeserializeOwned;
 
 use super::keys::parse_key;
-use super::refused_drivers::identify_driver;
+use super::refused_drivers::{check_python_request, identify_driver};
 use super::scheduling::{may_refuse_unparsed, parse_deadline};
 use crate::buffer_budget::Reservation;
 use crate::request_body::read_body;
@@ -48,6 +48,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         let (parts, body) = request.into_parts();
         let authorize =
             || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
+        let body = check_python_request(&parts, body, || authorize().is_ok()).await?;
         let access = authorize()?.access;
         let deadline = parse_deadline(&parts.headers);
         let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);

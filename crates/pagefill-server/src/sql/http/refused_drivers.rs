@@ -3,13 +3,20 @@
 //! A driver that does not name itself is identified by the exact bytes of its encoding, so that
 //! other programs can send the same requests. `journal/refused-drivers.md` has the evidence.
 
+use std::time::Duration;
+
 use axum::Json;
+use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{ErrorResponse, IntoResponse, Response};
 use pagefill_hrana::{CLIENT_HEADER, PipelineResponse};
 
 use crate::ApiError;
+use crate::request_body::read_chunk;
+use crate::sql::MAX_REQUEST_BYTES;
+
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The starts of `django-libsql-backend`'s requests. A proxy may have replaced or removed its `User-Agent`.
 const DJANGO_PREFIXES: [&[u8]; 2] = [
@@ -99,6 +106,31 @@ fn is_python_script(body: &[u8]) -> bool {
     step_count > usize::from(contains_bytes(body, PYTHON_BEGIN_STEPS))
 }
 
+/// `Connection.executescript` discards every error. It raises only `PanicException`, which Python's
+/// `libsql` produces for an error body that is not UTF-8.
+fn create_script_error() -> Response {
+    let body = [b"CLIENT_REFUSED", &[0xff][..]].concat();
+    (StatusCode::BAD_REQUEST, body).into_response()
+}
+
+/// Returns `body`, unless Python's `libsql` would hide the error that it is about to get for its token or its size.
+pub(super) async fn check_python_request(
+    parts: &Parts,
+    body: Body,
+    is_authorized: impl FnOnce() -> bool,
+) -> Result<Body, ErrorResponse> {
+    if identify_driver(parts, &[]) != Some(RefusedDriver::PythonLibsql)
+        || (body.size_hint().lower() <= MAX_REQUEST_BYTES as u64 && is_authorized())
+    {
+        return Ok(body);
+    }
+    // It also hides the reset that an early response causes.
+    let mut chunks = body.into_data_stream();
+    let discard_body = async { while let Ok(Some(_)) = read_chunk(&mut chunks).await {} };
+    _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
+    Err(create_script_error().into())
+}
+
 impl RefusedDriver {
     pub fn get_name(self) -> &'static str {
         match self {
@@ -134,11 +166,7 @@ impl RefusedDriver {
     pub fn create_response(self, parts: &Parts, body: &[u8]) -> Response {
         let error = self.create_error();
         match self {
-            // `Connection.executescript` discards every error. It raises only `PanicException`,
-            // which the package produces for an error body that is not UTF-8.
-            Self::PythonLibsql if is_python_script(body) => {
-                (error.status, [b"CLIENT_REFUSED", &[0xff][..]].concat()).into_response()
-            }
+            Self::PythonLibsql if is_python_script(body) => create_script_error(),
             // For a pipeline, the driver reports only the status of an HTTP error.
             Self::Serverless if parts.uri.path() == "/v3/pipeline" => {
                 let request_count = 1 + usize::from(body.ends_with(SERVERLESS_PIPELINE_SUFFIX));
