@@ -3,6 +3,7 @@
 mod activity;
 mod arguments;
 mod columns;
+mod delete_triggers;
 mod pragmas;
 mod program;
 mod recovery;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 pub(crate) use self::columns::decode_text;
+pub(crate) use self::delete_triggers::DeleteTriggers;
 use self::pragmas::create_pragma_query;
 pub use self::recovery::FileRecovery;
 pub(crate) use self::recovery::RecoveryState;
@@ -74,7 +76,7 @@ pub(crate) struct Executor {
     /// Present once the transaction has made SQLite's count of foreign key violations inexact.
     pub uncounted_keys: Option<UncountedKeys>,
     pub row_counts: Cell<RowCounts>,
-    /// Whether every write statement of the transaction, the running one included, is a DELETE.
+    /// Whether every write statement of the transaction, the running one included, is a DELETE that stores nothing.
     pub has_only_deletes: Arc<AtomicBool>,
     /// Whether the last statement failed with [`FileFailure::StaleSnapshot`].
     pub is_snapshot_stale: Cell<bool>,
@@ -150,6 +152,8 @@ impl Executor {
         } else if self.connection.is_autocommit() {
             self.has_only_deletes.store(true, Relaxed);
         }
+        self.sandbox.lock().delete_triggers =
+            DeleteTriggers::new(statement.is_delete().then_some(&self.has_only_deletes));
         let own_result = match DumpStatement::parse(sql) {
             Some(statement) => Some(self.run_dump_statement(&statement)),
             None => (kind == StatementKind::SchemaWrite)

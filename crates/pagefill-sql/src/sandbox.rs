@@ -15,7 +15,7 @@ use rusqlite::{Connection, ffi};
 use serde::{Deserialize, Serialize};
 
 use crate::allocation_guard::clear_deadline;
-use crate::executor::{RecoveryState, decode_text};
+use crate::executor::{DeleteTriggers, RecoveryState, decode_text};
 use crate::fault::{Fault, record_fault};
 use crate::foreign_keys::TableWrites;
 use crate::lexer::is_any_keyword;
@@ -70,6 +70,7 @@ pub(crate) struct Sandbox {
     pub has_temporary_objects: bool,
     /// Whether the request has run a statement that can depend on the database size or the freelist.
     pub depends_on_allocation: bool,
+    pub delete_triggers: DeleteTriggers,
     /// How many commits the connection has begun.
     pub commit_count: u64,
     /// Whether the running statement began inside a transaction.
@@ -271,18 +272,18 @@ unsafe extern "C" fn call_authorizer(
     first_name: *const c_char,
     second_name: *const c_char,
     database_name: *const c_char,
-    _accessor: *const c_char,
+    trigger_name: *const c_char,
 ) -> c_int {
     // SAFETY: `sandbox` is the pointer that `Sandbox::install` registered, and each name is null
     // or a C string that is valid during the call.
-    let (sandbox, names) = unsafe {
+    let (sandbox, [names @ .., trigger]) = unsafe {
         let decode_name = |name: *const c_char| (!name.is_null()).then(|| decode_text(name));
-        let names = [first_name, second_name, database_name].map(decode_name);
+        let names = [first_name, second_name, database_name, trigger_name].map(decode_name);
         (&*sandbox.cast::<Mutex<Sandbox>>(), names)
     };
-    sandbox
-        .lock()
-        .authorize(action, names.each_ref().map(Option::as_deref))
+    let mut sandbox = sandbox.lock();
+    (sandbox.delete_triggers).record_action(action, names[0].as_deref(), trigger.as_deref());
+    sandbox.authorize(action, names.each_ref().map(Option::as_deref))
 }
 
 /// Replaces the update hook of `rusqlite`, which decodes two names for each row.

@@ -5,7 +5,7 @@
 /// A DELETE can need new pages: an index page may split, and full-text indexes record deletions by
 /// appending. So that a full tenant can delete, a transaction of only deletes may grow the file up to
 /// the next of the sizes `quota_bytes * 1.5^k`, for k from 1. That limit is the same for every size up
-/// to it, so no sequence of transactions passes it, whatever their triggers insert.
+/// to it, so no sequence of transactions passes it. A DELETE whose triggers store data is not one of them.
 pub(crate) fn compute_size_limit(quota_bytes: u64, size_bytes: u64, has_only_deletes: bool) -> u64 {
     if !has_only_deletes {
         return quota_bytes.max(size_bytes);

@@ -12,8 +12,7 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import try_sql
 
-# A limit that docs/operations.md states.
-CASES = [Case(expected_failure=r"\(1\.50 times the quota\)$")]
+CASES = [Case(bug=430), Case(bug=430, flags="--over-quota")]
 
 
 def check_quota(cluster: Cluster, is_control: bool) -> str:

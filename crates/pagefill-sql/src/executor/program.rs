@@ -95,7 +95,8 @@ impl Executor {
             let is_new = program.get_status(StatementStatus::Run) == 0;
             let result = self.step_statement(&mut program, statement, stmt, sink);
             if (program.reset_status(StatementStatus::RePrepare) > 0 || is_new)
-                && program.get_status(StatementStatus::MemUsed) > MAX_CACHED_PROGRAM_BYTES
+                && (program.get_status(StatementStatus::MemUsed) > MAX_CACHED_PROGRAM_BYTES
+                    || self.sandbox.lock().delete_triggers.has_writes())
             {
                 program.discard();
             }
@@ -160,6 +161,9 @@ impl Executor {
                 if name == "journal_mode");
         if is_write {
             self.check_write_access()?;
+        }
+        if statement.is_delete() {
+            self.exempt_full_text_deletes()?;
         }
         bind_arguments(program, stmt)?;
         let mut rows = program.raw_query();

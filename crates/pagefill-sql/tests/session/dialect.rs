@@ -258,3 +258,45 @@ fn data_version_of_a_pooled_connection_is_not_exposed() {
         "SQLITE_AUTH"
     );
 }
+
+#[test]
+fn delete_may_exceed_the_quota_only_if_its_triggers_store_nothing() {
+    let command = "INSERT INTO search (search, rowid, name) VALUES ('delete', old.id, old.name)";
+    for (body, expected) in [
+        ("DELETE FROM plain", true),
+        (command, true),
+        (
+            "INSERT INTO [search] (`SEARCH`, rowid, name) SELECT 'delete', old.id, old.name",
+            true,
+        ),
+        (&format!("{command}, (NULL, NULL, 'data')"), false),
+        (
+            &format!("{command}; INSERT INTO search VALUES ('data')"),
+            false,
+        ),
+        (
+            "REPLACE INTO plain (plain, data) VALUES ('delete', 'data')",
+            false,
+        ),
+        ("UPDATE plain SET data = 'data'", false),
+    ] {
+        let database = Database::new();
+        let mut session = database.open_session();
+        let has_only_deletes = session.share_delete_flag();
+        run_script(
+            &mut session,
+            &format!(
+                "CREATE VIRTUAL TABLE search USING fts5 (name, content = t, content_rowid = id);
+                 INSERT INTO search (search) VALUES ('rebuild');
+                 CREATE TABLE plain (plain PRIMARY KEY, data) WITHOUT ROWID;
+                 CREATE TRIGGER removal AFTER DELETE ON t BEGIN {body}; END"
+            ),
+        );
+        // The second run could use a cached program.
+        for _ in 0..2 {
+            run_script(&mut session, "DELETE FROM t WHERE id = 1");
+            let actual = has_only_deletes.load(std::sync::atomic::Ordering::Relaxed);
+            assert_eq!(actual, expected, "{body}");
+        }
+    }
+}

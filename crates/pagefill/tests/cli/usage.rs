@@ -193,7 +193,7 @@ async fn tenant_over_quota_can_do_everything_but_grow() {
 }
 
 #[tokio::test]
-async fn deletes_may_exceed_the_quota_by_half_and_no_more() {
+async fn deletes_may_exceed_the_quota_unless_they_store_data() {
     let (_fixture, cluster) = start_with_tenants(1, "bucket").await;
     let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
     let execute = async |sql: &str| client.execute("acme", sql).await.map(drop);
@@ -221,15 +221,9 @@ async fn deletes_may_exceed_the_quota_by_half_and_no_more() {
     assert_eq!(count_rows(&client, "acme", "search").await, 100);
     assert!(query_size(&client).await > quota_bytes);
 
-    let delete = "DELETE FROM items WHERE id = (SELECT min(id) FROM items)";
-    let error = loop {
-        let result = execute(delete).await;
-        assert!(query_size(&client).await <= quota_bytes * 3 / 2);
-        if let Err(error) = result {
-            break error;
-        }
-    };
-    assert_over_quota(error, quota_bytes);
+    let result = execute("DELETE FROM items WHERE id = 1").await;
+    assert_over_quota(result.unwrap_err(), quota_bytes);
+    assert!(query_size(&client).await <= quota_bytes * 3 / 2);
 }
 
 #[tokio::test]
