@@ -19,32 +19,57 @@ fn find_defined_name(text: &str) -> Option<&str> {
     rest.starts_with('{').then_some(name)
 }
 
+/// Makes the table of routines that extensions get point at the exported functions of `names`.
+fn redirect_extension_routines(source: &str, names: &[&str]) -> String {
+    let start = source.find("static const sqlite3_api_routines sqlite3Apis");
+    let (prefix, rest) = source.split_at(start.unwrap());
+    let (table, suffix) = rest.split_at(rest.find("};").unwrap());
+    let (mut declarations, mut table) = (String::new(), table.to_owned());
+    for name in names {
+        declarations +=
+            &format!("extern __typeof__({name}) exported_{name} __asm__(\"{name}\");\n");
+        for end in [',', '\n'] {
+            table = table.replace(&format!(" {name}{end}"), &format!(" exported_{name}{end}"));
+        }
+    }
+    [prefix, &declarations, &table, suffix].concat()
+}
+
 fn main() {
     println!("cargo::rerun-if-changed=src/exports.rs");
     // Calls within the library must not reach another SQLite in the process.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-Bsymbolic");
     let source_directory = PathBuf::from(env::var_os("DEP_SQLITE3_INCLUDE").unwrap());
     let mut build = cc::Build::new();
-    build.file(source_directory.join("sqlite3.c"));
+    let source_path = source_directory.join("sqlite3.c");
     build.warnings(false).define("HAVE_FDATASYNC", "1");
     for option in OPTIONS.split(' ') {
         build.define(&format!("SQLITE_{option}"), "1");
     }
     build.define("SQLITE_MAX_VARIABLE_NUMBER", "250000");
 
-    let source = build.clone().define("SQLITE_API", API_MARKER).expand();
+    let source = (build.clone().file(&source_path))
+        .define("SQLITE_API", API_MARKER)
+        .expand();
     let source = String::from_utf8_lossy(&source);
     let declarations = source.split(API_MARKER).skip(1);
     let names: BTreeSet<_> = declarations.filter_map(find_defined_name).collect();
     for name in names.iter().chain(&["sqlite3_version"]) {
         build.define(name, format!("local_{name}").as_str());
     }
-    build.compile("local_sqlite3");
-
     let exports = fs::read_to_string("src/exports.rs").unwrap();
-    let forwarded_names = (names.into_iter())
-        .filter(|name| !exports.contains(&format!("fn {name}(")))
-        .collect::<Vec<_>>();
-    let path = PathBuf::from(env::var_os("OUT_DIR").unwrap()).join("forwarded.rs");
+    let (intercepted_names, forwarded_names): (Vec<_>, Vec<_>) =
+        (names.into_iter()).partition(|name| exports.contains(&format!("fn {name}(")));
+    let output_directory = PathBuf::from(env::var_os("OUT_DIR").unwrap());
+    let source = fs::read_to_string(source_path).unwrap();
+    let path = output_directory.join("sqlite3.c");
+    fs::write(
+        &path,
+        redirect_extension_routines(&source, &intercepted_names),
+    )
+    .unwrap();
+    build.file(path).compile("local_sqlite3");
+
+    let path = output_directory.join("forwarded.rs");
     fs::write(path, format!("forward!({});", forwarded_names.join(" "))).unwrap();
 }

@@ -46,6 +46,19 @@ class ApiTest(LibraryTestCase):
             self.assertEqual(self.run_script("transcript.py", database, self.environment), expected)
         self.assertEqual(self.query_rows("SELECT id FROM t ORDER BY id"), [(5,), (6,), (8,)])
 
+    def test_options_and_callbacks_have_the_effects_that_they_have_on_a_file(self) -> None:
+        self.maxDiff = None
+        expected = self.run_script("options.py", str(self.directory / "local.db"), self.environment)
+        self.assertEqual(self.run_script("options.py", self.url, self.environment), expected)
+
+    def test_automatic_extension_reaches_the_tenant_through_its_routines(self) -> None:
+        program = self.directory / "extension"
+        source = PROGRAM_DIRECTORY / "extension.c"
+        subprocess.run(["cc", source, "-o", program, "-lsqlite3"], check=True)
+        environment = os.environ | self.environment
+        output = subprocess.check_output([program, self.url], env=environment, text=True)
+        self.assertRegex(output, "^the client-defined function lower .*\nnot authorized\n$")
+
     def test_differences_from_a_file_are_errors(self) -> None:
         self.run_script("limits.py", self.url, self.environment)
 

@@ -1,53 +1,69 @@
 //! A connection to a tenant, with the state that SQLite's API exposes of it.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
-use std::ffi::c_int;
 use std::mem::ManuallyDrop;
+use std::path::PathBuf;
 use std::rc::Rc;
-use std::time::Duration;
 
 use libsqlite3_sys as ffi;
 use pagefill_client::{Description, QueryResult, Value};
 use pagefill_hrana::lexer::{
-    ParsedStatement, StatementKind, is_any_keyword, parse_statements, split_tokens, unquote_name,
+    ParsedStatement, StatementKind, is_any_keyword, parse_statements, split_tokens,
 };
+use pagefill_hrana::pragma::PragmaKind;
 
+use crate::authorizer::Authorizer;
+use crate::definitions::Definitions;
 use crate::error::{Error, Result};
 use crate::executor::Executor;
-use crate::location::Location;
+use crate::handle::run_without_access;
+use crate::handlers::{Handlers, RequestTraits};
+use crate::location::{Location, check_link_file};
+use crate::options::Options;
+use crate::quoting::{requote_names, restore_names};
 
 const MAX_DESCRIPTION_COUNT: usize = 2048;
-const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Longer statements are rarely repeated.
+const MAX_CACHED_SQL_BYTES: usize = 16 << 10;
+pub const COMMIT_HOOK: &str = "a commit hook";
 
 pub struct Connection {
     /// The handle that the program has.
     database: *mut ffi::sqlite3,
     executor: &'static Executor,
     remote: ManuallyDrop<pagefill_client::Connection>,
+    link_path: Option<PathBuf>,
     pub is_read_only: bool,
-    /// Like SQLite's copy of the schema, these can be stale until a statement runs.
+    /// Their columns can be those of an earlier schema.
     descriptions: HashMap<String, Rc<Description>>,
     /// `None` where the results so far do not tell.
     changes: Option<i64>,
     total_changes: Option<i64>,
     /// A failed write has no result, but can have inserted rows.
     is_rowid_stale: bool,
-    /// The lowercase names of the functions and collations that the program has defined.
-    pub local_names: HashSet<String>,
-    /// The hooks that are set. Setting one cannot fail, so statements do instead.
+    /// The server's `last_insert_rowid()`. The handle has another after `sqlite3_set_last_insert_rowid`.
+    remote_rowid: i64,
+    pub definitions: Definitions,
+    /// The hooks that are set. Setting one cannot fail, so writes do instead.
     pub hook_names: HashSet<&'static str>,
-    /// The value of `SQLITE_DBCONFIG_ENABLE_FKEY` that the server has been sent.
-    has_foreign_keys: bool,
+    /// A call that could not take effect, and whose result drivers ignore. The next statement fails with it.
+    pub pending_error: Option<Error>,
+    pub handlers: Handlers,
+    options: Options,
+    authorizer: Option<Authorizer>,
+    /// The number of authorizers that were set. As in SQLite, each checks prepared statements again.
+    authorizer_count: u64,
     /// The error of the COMMIT that has ended a lost transaction, until a ROLLBACK or the next transaction.
     commit_error: Option<Error>,
 }
 
-/// Reads an option of `sqlite3_db_config`, after setting it unless `new_value` is -1.
-unsafe fn configure_option(database: *mut ffi::sqlite3, option: c_int, new_value: c_int) -> bool {
-    let mut value: c_int = 0;
-    // SAFETY: the callers' options take these two arguments.
-    unsafe { ffi::sqlite3_db_config(database, option, new_value, &raw mut value) };
-    value != 0
+fn may_wait_for_lock(kind: StatementKind) -> bool {
+    kind.is_write() || kind == StatementKind::BeginWrite
+}
+
+fn is_rollback(statement: &ParsedStatement) -> bool {
+    statement.is_full_rollback() || statement.kind == StatementKind::RollbackTo
 }
 
 impl Connection {
@@ -55,22 +71,28 @@ impl Connection {
     pub unsafe fn open(database: *mut ffi::sqlite3, location: Location) -> Result<Self> {
         let executor = Executor::get()?;
         let client = executor.get_client(location.root_certificates)?;
+        // SAFETY: guaranteed by the caller.
+        let (handlers, options) =
+            unsafe { (Handlers::new(database, executor), Options::new(database)) };
         Ok(Self {
             database,
             executor,
             remote: ManuallyDrop::new(client.connect(&location.config)),
+            link_path: location.link_path,
             is_read_only: location.is_read_only,
             descriptions: HashMap::new(),
             changes: Some(0),
             total_changes: Some(0),
             is_rowid_stale: false,
-            commit_error: None,
-            local_names: HashSet::new(),
+            remote_rowid: 0,
+            definitions: Definitions::default(),
             hook_names: HashSet::new(),
-            // SAFETY: `database` is open.
-            has_foreign_keys: unsafe {
-                configure_option(database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, 1)
-            },
+            pending_error: None,
+            handlers,
+            options,
+            authorizer: None,
+            authorizer_count: 0,
+            commit_error: None,
         })
     }
 
@@ -78,28 +100,82 @@ impl Connection {
         self.remote.is_in_transaction()
     }
 
-    pub fn describe_statement(&mut self, statement: &ParsedStatement) -> Result<Rc<Description>> {
+    pub fn set_authorizer(&mut self, authorizer: Option<Authorizer>) {
+        (self.authorizer, self.authorizer_count) = (authorizer, self.authorizer_count + 1);
+    }
+
+    pub fn get_authorizer_count(&self) -> u64 {
+        self.authorizer_count
+    }
+
+    pub fn authorize_statement(&mut self, statement: &ParsedStatement) -> Result<()> {
+        self.check_process()?;
+        let Some(authorizer) = &mut self.authorizer else {
+            return Ok(());
+        };
+        let kind = statement.kind;
+        if !kind.is_transaction_control() && !matches!(kind, StatementKind::Pragma { .. }) {
+            let query = |sql: &str| Ok(self.executor.block_on(self.remote.execute(sql, ()))?.rows);
+            authorizer.refresh_schema(query)?;
+        }
+        let has_foreign_keys = self.options.is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
+        let authorize = || authorizer.authorize_statement(statement.sql, has_foreign_keys);
+        // SAFETY: `database` outlives the connection.
+        unsafe { run_without_access(self.database, authorize) }
+    }
+
+    /// Returns the description, and whether it is new. Otherwise its columns may be outdated.
+    pub fn describe_statement(
+        &mut self,
+        statement: &ParsedStatement,
+    ) -> Result<(Rc<Description>, bool)> {
         self.check_statement(statement)?;
         // A lost transaction must be able to end, and BEGIN costs no request.
         if statement.kind.is_transaction_control() {
-            return Ok(Rc::new(Description {
+            let description = Description {
                 columns: Vec::new(),
                 parameter_names: Vec::new(),
                 is_read_only: statement.kind != StatementKind::BeginWrite,
-            }));
+            };
+            return Ok((description.into(), true));
         }
-        if let Some(description) = self.descriptions.get(statement.sql) {
-            return Ok(description.clone());
+        match self.descriptions.get(&*self.get_checked_sql(statement)) {
+            Some(description) => Ok((description.clone(), false)),
+            None => Ok((self.fetch_description(statement)?, true)),
         }
-        let description = Rc::new(
-            self.executor
-                .block_on(self.remote.describe(statement.sql))?,
-        );
+    }
+
+    pub fn fetch_description(&mut self, statement: &ParsedStatement) -> Result<Rc<Description>> {
+        self.check_process()?;
+        let sql = self.get_checked_sql(statement);
+        self.descriptions.remove(&*sql);
+        let mut description = self.executor.block_on(self.remote.describe(&sql))?;
+        if let Cow::Owned(_) = sql {
+            restore_names(statement.sql, &mut description.columns);
+        }
         if self.descriptions.len() == MAX_DESCRIPTION_COUNT {
             self.descriptions.clear();
         }
-        (self.descriptions).insert(statement.sql.to_owned(), description.clone());
+        let description = Rc::new(description);
+        if sql.len() <= MAX_CACHED_SQL_BYTES {
+            (self.descriptions).insert(sql.into_owned(), description.clone());
+        }
         Ok(description)
+    }
+
+    /// Returns the text that compiles only if `statement` does under the connection's options.
+    fn get_checked_sql<'a>(&self, statement: &ParsedStatement<'a>) -> Cow<'a, str> {
+        match self.options.requires_names(statement) {
+            true => requote_names(statement.sql).into(),
+            false => statement.sql.into(),
+        }
+    }
+
+    /// Returns whether `statement` needs a check on the schema that its predecessors in a script leave.
+    pub fn needs_preparation(&self, statement: &ParsedStatement) -> bool {
+        self.authorizer.is_some()
+            || (statement.kind == StatementKind::SchemaWrite
+                && self.options.requires_names(statement))
     }
 
     /// As in SQLite, a COMMIT that fails with a rollback has ended its transaction. Some frameworks send no
@@ -119,15 +195,17 @@ impl Connection {
             self.commit_error = None;
             return Ok(QueryResult::default());
         }
-        match self.send_statement(statement, arguments) {
+        let result = match self.send_statement(statement, arguments) {
             Err(error) if is_end && self.remote.has_lost_transaction() => {
-                self.check_statement(statement)?;
+                self.check_process()?;
                 self.executor.block_on(self.remote.rollback());
-                self.descriptions.clear();
+                self.invalidate_schema();
                 Err(self.commit_error.insert(error.after_rollback()).clone())
             }
             result => result,
-        }
+        };
+        self.finish_request();
+        result
     }
 
     fn send_statement(
@@ -135,49 +213,110 @@ impl Connection {
         statement: &ParsedStatement,
         arguments: Vec<Value>,
     ) -> Result<QueryResult> {
+        let (kind, mut sql) = (statement.kind, self.get_checked_sql(statement));
+        // The schema keeps the text of a definition, so that is only checked in the other form.
+        if kind == StatementKind::SchemaWrite && matches!(sql, Cow::Owned(_)) {
+            self.describe_statement(statement)?;
+            sql = statement.sql.into();
+        } else if kind == StatementKind::BeginWrite && self.is_read_only {
+            sql = "BEGIN".into();
+        }
         self.start_statement(statement)?;
-        // SQLITE_INTERRUPT promises that nothing was applied, so a possible commit is awaited.
-        let is_interruptible = statement.kind == StatementKind::Read
-            || (self.is_in_transaction() && statement.kind.is_write());
-        let database = self.database;
-        let result = self.executor.block_on(async {
-            tokio::select! {
-                biased;
-                result = self.remote.execute(statement.sql, arguments) => Ok(result?),
-                error = wait_for_interrupt(database), if is_interruptible => Err(error),
-            }
-        });
+        let traits = RequestTraits {
+            // SQLITE_INTERRUPT promises that nothing was applied, so a possible commit is awaited.
+            is_interruptible: kind == StatementKind::Read
+                || (self.is_in_transaction() && kind.is_write()),
+            may_wait_for_lock: may_wait_for_lock(kind) && !self.is_read_only,
+        };
+        let mut result =
+            (self.handlers).await_request(self.remote.execute(&sql, arguments), traits);
+        if let (Ok(result), Cow::Owned(_)) = (&mut result, &sql) {
+            let mut columns = result.columns.to_vec();
+            restore_names(statement.sql, &mut columns);
+            result.columns = columns.into();
+        }
         let is_current = |description: &Rc<Description>| {
             (result.as_ref()).is_ok_and(|result| *result.columns == description.columns)
         };
-        let is_stale = !(self.descriptions.get(statement.sql)).is_none_or(is_current);
-        if is_stale && statement.kind == StatementKind::Read {
-            self.descriptions.clear();
+        if !(self.descriptions.get(&*sql)).is_none_or(is_current) {
+            self.descriptions.remove(&*sql);
         }
-        self.is_rowid_stale |= result.is_err() && statement.kind.is_write();
+        self.copy_settings([*statement]);
+        self.is_rowid_stale |= result.is_err() && kind.is_write();
         let result = result?;
-        if statement.kind == StatementKind::RowWrite {
+        if kind == StatementKind::RowWrite {
             self.changes = Some(result.affected_row_count as i64);
         }
-        if statement.kind.is_write() {
-            self.copy_last_insert_rowid();
+        if kind.is_write() {
+            let is_insert = |token| is_any_keyword(token, &["INTO"]);
+            let has_inserted =
+                || result.affected_row_count > 0 && split_tokens(&sql).any(is_insert);
+            self.copy_last_insert_rowid(self.has_local_rowid() && has_inserted());
         }
         Ok(result)
     }
 
-    /// Runs statements until one fails, in one request.
+    /// Runs statements until one fails, in one request. None of them may [`Self::needs_preparation`].
     pub fn execute_script(&mut self, sql: &str) -> Result<()> {
-        for statement in parse_statements(sql) {
-            self.start_statement(&statement)?;
+        let statements = Vec::from_iter(parse_statements(sql));
+        for statement in &statements {
+            self.start_statement(statement)?;
         }
-        let result = self.executor.block_on(self.remote.execute_script(sql));
-        self.copy_last_insert_rowid();
-        Ok(result?)
+        let mut sql = Cow::Borrowed(sql);
+        if (statements.iter()).any(|statement| self.options.requires_names(statement)) {
+            // A statement's text can end in a comment.
+            let texts = statements
+                .iter()
+                .map(|statement| self.get_checked_sql(statement));
+            sql = Vec::from_iter(texts).join("\n;").into();
+        }
+        let traits = RequestTraits {
+            is_interruptible: false,
+            may_wait_for_lock: (statements.iter())
+                .any(|statement| may_wait_for_lock(statement.kind)),
+        };
+        let result = (self.handlers).await_request(self.remote.execute_script(&sql), traits);
+        self.commit_error
+            .take_if(|_| statements.iter().any(|statement| statement.kind.is_begin()));
+        self.copy_last_insert_rowid(false);
+        self.copy_settings(statements);
+        self.finish_request();
+        result
     }
 
-    fn copy_last_insert_rowid(&mut self) {
+    fn finish_request(&mut self) {
+        if !self.is_in_transaction() {
+            self.handlers.set_writer(false);
+        }
+    }
+
+    /// Makes the handle's options follow the pragmas among `statements`, which have been sent.
+    fn copy_settings<'a>(&mut self, statements: impl IntoIterator<Item = ParsedStatement<'a>>) {
+        for statement in statements {
+            if let StatementKind::Pragma {
+                name,
+                kind: PragmaKind::Setting,
+            } = statement.kind
+            {
+                let value = self.remote.get_setting(name).map(|value| value != 0);
+                (self.options)
+                    .copy_remote_values(|setting| value.filter(|_| setting.pragma_name == name));
+            }
+        }
+    }
+
+    /// Returns whether the program has given the handle another rowid than the server has.
+    fn has_local_rowid(&self) -> bool {
+        // SAFETY: `database` outlives the connection.
+        unsafe { ffi::sqlite3_last_insert_rowid(self.database) != self.remote_rowid }
+    }
+
+    /// Keeps a rowid that the program has set, unless the server has a new one or `has_inserted`.
+    fn copy_last_insert_rowid(&mut self, has_inserted: bool) {
         self.is_rowid_stale = false;
-        if let Some(rowid) = self.remote.get_last_insert_rowid() {
+        // A result omits the rowid 0.
+        let rowid = self.remote.get_last_insert_rowid().unwrap_or(0);
+        if std::mem::replace(&mut self.remote_rowid, rowid) != rowid || has_inserted {
             // SAFETY: `database` outlives the connection.
             unsafe { ffi::sqlite3_set_last_insert_rowid(self.database, rowid) };
         }
@@ -186,41 +325,53 @@ impl Connection {
     /// Brings the handle's `last_insert_rowid()` up to date.
     pub fn refresh_last_insert_rowid(&mut self) {
         if self.is_rowid_stale && self.fetch_counters().is_some() {
-            self.copy_last_insert_rowid();
+            self.copy_last_insert_rowid(false);
         }
     }
 
-    /// Refuses a statement whose result would depend on code in this process.
-    fn check_statement(&self, statement: &ParsedStatement) -> Result<()> {
+    fn check_process(&self) -> Result<()> {
         if self.executor.is_inherited() {
             let message = "the connection was opened before a fork; open a new one";
             return Err(Error::new(ffi::SQLITE_MISUSE, message));
         }
-        if self.local_names.is_empty() {
+        Ok(())
+    }
+
+    /// Refuses a statement whose result would depend on code or state in this process.
+    fn check_statement(&mut self, statement: &ParsedStatement) -> Result<()> {
+        self.check_process()?;
+        if is_rollback(statement) {
             return Ok(());
         }
-        let mut previous = ["", ""];
-        for token in split_tokens(statement.sql) {
-            let is_table = is_any_keyword(previous[0], &["INTO", "TABLE", "EXISTS", "REFERENCES"]);
-            let name = match token {
-                "(" if !is_table => previous[1],
-                _ if is_any_keyword(previous[1], &["COLLATE"]) => token,
-                _ if is_any_keyword(token, &["GLOB", "LIKE", "MATCH", "REGEXP"]) => token,
-                _ => "",
-            };
-            previous = [previous[1], token];
-            if (self.local_names).contains(&unquote_name(name).to_ascii_lowercase()) {
-                let feature = format!("the client-defined function or collation {name}");
-                return Err(Error::unsupported(&feature));
-            }
+        self.pending_error.take().map_or(Ok(()), Err)?;
+        // SAFETY: `database` outlives the connection.
+        let max_length =
+            unsafe { ffi::sqlite3_limit(self.database, ffi::SQLITE_LIMIT_SQL_LENGTH, -1) };
+        if statement.sql.len() > max_length as usize {
+            return Err(Error::new(ffi::SQLITE_TOOBIG, "string or blob too big"));
         }
-        Ok(())
+        let is_rowid_function = |token| is_any_keyword(token, &["last_insert_rowid"]);
+        if self.has_local_rowid() && split_tokens(statement.sql).any(is_rowid_function) {
+            return Err(Error::unsupported(
+                "last_insert_rowid() after sqlite3_set_last_insert_rowid",
+            ));
+        }
+        self.definitions.check_sql(statement.sql)
     }
 
     /// Checks that `statement` may run, and discards what it can outdate.
     fn start_statement(&mut self, statement: &ParsedStatement) -> Result<()> {
         self.check_statement(statement)?;
-        if statement.kind.is_write() {
+        let kind = statement.kind;
+        if !is_rollback(statement) {
+            self.link_path.as_deref().map_or(Ok(()), check_link_file)?;
+            let is_commit = kind == StatementKind::End || kind == StatementKind::Release;
+            if is_commit && self.handlers.is_writer() && self.hook_names.contains(COMMIT_HOOK) {
+                return Err(Error::unsupported(COMMIT_HOOK));
+            }
+            self.apply_options()?;
+        }
+        if kind.is_write() {
             if self.is_read_only {
                 let message = "attempt to write a readonly database";
                 return Err(Error::new(ffi::SQLITE_READONLY, message));
@@ -228,43 +379,32 @@ impl Connection {
             if let Some(name) = self.hook_names.iter().next() {
                 return Err(Error::unsupported(name));
             }
-            (self.changes, self.total_changes) = (None, None);
+            self.changes = None;
         }
-        let may_change_schema = statement.is_full_rollback()
-            || matches!(
-                statement.kind,
-                StatementKind::SchemaWrite | StatementKind::RollbackTo
-            );
-        if may_change_schema {
-            self.descriptions.clear();
+        // A full-text index writes its pending rows at a later statement of the transaction.
+        if kind.is_write() || self.handlers.is_writer() {
+            self.total_changes = None;
         }
-        self.apply_options()
+        if is_rollback(statement) || kind == StatementKind::SchemaWrite {
+            self.invalidate_schema();
+        }
+        Ok(())
+    }
+
+    fn invalidate_schema(&mut self) {
+        self.descriptions.clear();
+        self.authorizer
+            .iter_mut()
+            .for_each(Authorizer::invalidate_schema);
     }
 
     /// Follows the options of `sqlite3_db_config` that change results.
     fn apply_options(&mut self) -> Result<()> {
-        let [has_foreign_keys, has_triggers] = [
-            ffi::SQLITE_DBCONFIG_ENABLE_FKEY,
-            ffi::SQLITE_DBCONFIG_ENABLE_TRIGGER,
-        ]
-        // SAFETY: `database` outlives the connection.
-        .map(|option| unsafe { configure_option(self.database, option, -1) });
-        if !has_triggers {
-            return Err(Error::unsupported("disabling triggers"));
-        }
-        if has_foreign_keys != self.has_foreign_keys {
-            if self.is_in_transaction() && !self.remote.has_lost_transaction() {
-                // SAFETY: as above.
-                unsafe {
-                    let value = self.has_foreign_keys.into();
-                    configure_option(self.database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, value)
-                };
-                let feature = "SQLITE_DBCONFIG_ENABLE_FKEY inside a transaction";
-                return Err(Error::unsupported(feature));
-            }
-            let sql = format!("PRAGMA foreign_keys = {has_foreign_keys}");
-            self.executor.block_on(self.remote.execute(&sql, ()))?;
-            self.has_foreign_keys = has_foreign_keys;
+        let is_in_transaction = self.is_in_transaction() && !self.remote.has_lost_transaction();
+        let sql = self.options.create_pragmas(is_in_transaction)?;
+        if !sql.is_empty() {
+            self.executor.block_on(self.remote.execute_script(&sql))?;
+            self.copy_settings(parse_statements(&sql));
         }
         Ok(())
     }
@@ -290,16 +430,6 @@ impl Connection {
         let row = self.executor.block_on(query).ok()?.rows.pop()?;
         (self.changes, self.total_changes) = (row.get(0).ok(), row.get(1).ok());
         self.changes.zip(self.total_changes)
-    }
-}
-
-async fn wait_for_interrupt(database: *mut ffi::sqlite3) -> Error {
-    loop {
-        tokio::time::sleep(INTERRUPT_POLL_INTERVAL).await;
-        // SAFETY: `database` outlives the connection that awaits this.
-        if unsafe { ffi::sqlite3_is_interrupted(database) } != 0 {
-            return Error::new(ffi::SQLITE_INTERRUPT, "interrupted");
-        }
     }
 }
 

@@ -32,6 +32,18 @@ impl Error {
         }
     }
 
+    /// Programs repeat a call after these two codes, so only one that has applied nothing returns them.
+    pub fn after_possible_commit(self) -> Self {
+        if self.code & 0xff != ffi::SQLITE_BUSY && self.code != ffi::SQLITE_ABORT_ROLLBACK {
+            return self;
+        }
+        let message = format!(
+            "{}; earlier statements of the script may have committed",
+            self.message
+        );
+        Self::new(ffi::SQLITE_ERROR, message)
+    }
+
     /// Makes this the error of `database`, and returns the code that its settings call for.
     pub unsafe fn report(self, database: *mut ffi::sqlite3) -> c_int {
         let message = CString::new(self.message.replace('\0', "")).unwrap_or_default();
@@ -55,15 +67,15 @@ impl Error {
 
 impl From<pagefill_client::Error> for Error {
     fn from(error: pagefill_client::Error) -> Self {
-        // Programs repeat after these two codes, so only a call that has applied nothing returns them.
-        if matches!(
-            error.kind(),
-            ErrorKind::Busy | ErrorKind::TransactionAborted
-        ) && !error.is_retryable()
-        {
-            let message = format!("{error}; earlier statements of the script may have committed");
-            return Self::new(ffi::SQLITE_ERROR, message);
+        match error.is_retryable() {
+            true => Self::from_remote(&error),
+            false => Self::from_remote(&error).after_possible_commit(),
         }
+    }
+}
+
+impl Error {
+    fn from_remote(error: &pagefill_client::Error) -> Self {
         if let Some(code) = error.raw_code() {
             return Self::new(code, error.message());
         }

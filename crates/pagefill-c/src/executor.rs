@@ -4,13 +4,13 @@
 //! inherited socket there would remove it from the parent's runtime.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicPtr, Ordering};
-use std::{mem, process, ptr};
+use std::sync::atomic::{AtomicIsize, AtomicPtr, Ordering};
+use std::{mem, process, ptr, thread};
 
 use libsqlite3_sys as ffi;
 use pagefill_client::Client;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::error::{Error, Result};
 
@@ -22,6 +22,7 @@ pub struct Executor {
     runtime: Runtime,
     /// Keyed by their root certificates.
     clients: Mutex<HashMap<Option<Vec<u8>>, Client>>,
+    writer_count: AtomicIsize,
 }
 
 impl Executor {
@@ -39,6 +40,7 @@ impl Executor {
                 Error::new(ffi::SQLITE_CANTOPEN, message)
             })?,
             clients: Mutex::default(),
+            writer_count: AtomicIsize::new(0),
         }));
         CURRENT.store(executor, Ordering::Release);
         Ok(executor)
@@ -46,6 +48,15 @@ impl Executor {
 
     pub fn is_inherited(&self) -> bool {
         self.process_id != process::id()
+    }
+
+    /// Returns the number of connections that may have a write lock, or wait for one.
+    pub fn count_writers(&self) -> isize {
+        self.writer_count.load(Ordering::Relaxed)
+    }
+
+    pub fn add_writers(&self, count: isize) {
+        self.writer_count.fetch_add(count, Ordering::Relaxed);
     }
 
     pub fn get_client(&self, root_certificates: Option<Vec<u8>>) -> Result<Client> {
@@ -61,9 +72,17 @@ impl Executor {
         Ok(client)
     }
 
+    pub fn block_on<T: Send>(&self, future: impl Future<Output = T> + Send) -> T {
+        // Exit handlers and the destructors of thread keys run after the runtime's thread-locals are gone.
+        match Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed()) {
+            true => thread::scope(|scope| scope.spawn(|| self.run_future(future)).join().unwrap()),
+            false => self.run_future(future),
+        }
+    }
+
     /// Runs `future` on this thread. A write to a lost server's socket raises SIGPIPE, which would
     /// end a C program, so that signal is blocked meanwhile and then discarded.
-    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+    fn run_future<T>(&self, future: impl Future<Output = T>) -> T {
         // SAFETY: all pointers are to initialized locals, and only this thread's mask changes.
         unsafe {
             let (mut signals, mut previous_mask) = (mem::zeroed(), mem::zeroed());

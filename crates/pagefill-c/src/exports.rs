@@ -6,8 +6,16 @@ use std::ptr;
 use libsqlite3_sys as ffi;
 use pagefill_hrana::lexer::{is_any_keyword, starts_with_keywords};
 
+use crate::authorizer::{Authorizer, AuthorizerCallback};
+use crate::connection::COMMIT_HOOK;
+use crate::definitions::DefinitionKind::{self, Collation, Function, Module};
 use crate::error::Error;
-use crate::handle::{decode_utf16, open_tenant, report_result, with_statement, with_tenant};
+use crate::handle::{
+    Tenant, attach_opening_tenant, decode_utf16, open_tenant, report_result, with_statement,
+    with_tenant,
+};
+use crate::handlers::{BusyHandler, ProgressHandler};
+use crate::rows::Rows;
 use crate::script::{RowCallback, execute_script};
 
 type Database = *mut ffi::sqlite3;
@@ -32,7 +40,7 @@ macro_rules! intercept {
     )*};
 }
 
-/// Exports functions that read the current row or its column names.
+/// Exports functions that read the current row.
 macro_rules! intercept_row {
     ($(fn $name:ident($($index:ident)?) -> $output:ty;)*) => {$(
         intercept! {
@@ -44,7 +52,6 @@ macro_rules! intercept_row {
 }
 
 intercept_row! {
-    fn sqlite3_column_count() -> c_int;
     fn sqlite3_data_count() -> c_int;
     fn sqlite3_column_blob(index) -> Opaque;
     fn sqlite3_column_bytes(index) -> c_int;
@@ -52,8 +59,6 @@ intercept_row! {
     fn sqlite3_column_double(index) -> f64;
     fn sqlite3_column_int(index) -> c_int;
     fn sqlite3_column_int64(index) -> i64;
-    fn sqlite3_column_name(index) -> Text;
-    fn sqlite3_column_name16(index) -> Text16;
     fn sqlite3_column_text(index) -> Text;
     fn sqlite3_column_text16(index) -> Text16;
     fn sqlite3_column_type(index) -> c_int;
@@ -70,6 +75,27 @@ intercept! {
     }
     fn sqlite3_open_v2(name: Text, output: *mut Database, flags: c_int, vfs: Text) -> c_int {
         open_tenant(read_bytes(name), output, flags)
+    }
+    fn sqlite3_auto_extension(entry_point: Opaque) -> c_int {
+        unsafe extern "C" {
+            fn local_sqlite3_auto_extension(entry_point: Opaque) -> c_int;
+        }
+        // SQLite keeps the order of registration, and ignores a repeated one.
+        Some(local_sqlite3_auto_extension(attach_opening_tenant as Opaque)).filter(|code| *code != ffi::SQLITE_OK)
+    }
+    fn sqlite3_set_authorizer(database: Database, callback: Option<AuthorizerCallback>, data: Opaque) -> c_int {
+        let authorizer = callback.map(|callback| Authorizer::new(callback, data));
+        with_tenant(database, |tenant| tenant.connection.set_authorizer(authorizer)).map(|()| ffi::SQLITE_OK)
+    }
+    fn sqlite3_busy_handler(database: Database, handler: Option<BusyHandler>, data: Opaque) -> c_int {
+        with_tenant(database, |tenant| tenant.connection.handlers.busy_handler = handler.zip(Some(data))).map(|()| ffi::SQLITE_OK)
+    }
+    fn sqlite3_busy_timeout(database: Database, milliseconds: c_int) -> c_int {
+        with_tenant(database, |tenant| tenant.connection.handlers.busy_handler = None).and(None)
+    }
+    fn sqlite3_progress_handler(database: Database, interval: c_int, handler: Option<ProgressHandler>, data: Opaque) -> () {
+        let handler = handler.filter(|_| interval > 0).zip(Some(data));
+        with_tenant(database, |tenant| tenant.connection.handlers.progress_handler = handler)
     }
     fn sqlite3_close_v2(database: Database) -> c_int {
         defer_close(database)
@@ -112,7 +138,7 @@ intercept! {
         with_tenant(database, |tenant| tenant.prepare_utf8((sql, length), output, tail))
     }
     fn sqlite3_prepare_v3(database: Database, sql: Text, length: c_int, flags: c_uint, output: *mut Stmt, tail: *mut Text) -> c_int {
-        with_tenant(database, |tenant| tenant.prepare_utf8((sql, length), output, tail))
+        refuse_flags(database, flags, output).or_else(|| with_tenant(database, |tenant| tenant.prepare_utf8((sql, length), output, tail)))
     }
     fn sqlite3_prepare16(database: Database, sql: Text16, length: c_int, output: *mut Stmt, tail: *mut Text16) -> c_int {
         with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail))
@@ -121,7 +147,7 @@ intercept! {
         with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail))
     }
     fn sqlite3_prepare16_v3(database: Database, sql: Text16, length: c_int, flags: c_uint, output: *mut Stmt, tail: *mut Text16) -> c_int {
-        with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail))
+        refuse_flags(database, flags, output).or_else(|| with_tenant(database, |tenant| tenant.prepare_utf16((sql, length), output, tail)))
     }
     fn sqlite3_step(handle: Stmt) -> c_int {
         with_statement(handle, |statement, connection| {
@@ -138,14 +164,33 @@ intercept! {
     fn sqlite3_finalize(handle: Stmt) -> c_int {
         finalize_statement(handle)
     }
+    fn sqlite3_column_count(handle: Stmt) -> c_int {
+        with_columns(handle, false, |rows| sqlite3_column_count(rows.local_statement))
+    }
+    fn sqlite3_column_name(handle: Stmt, index: c_int) -> Text {
+        with_columns(handle, false, |rows| sqlite3_column_name(rows.local_statement, index))
+    }
+    fn sqlite3_column_name16(handle: Stmt, index: c_int) -> Text16 {
+        with_columns(handle, false, |rows| sqlite3_column_name16(rows.local_statement, index))
+    }
     fn sqlite3_column_decltype(handle: Stmt, index: c_int) -> Text {
-        with_statement(handle, |statement, _| statement.rows.get_declared_type(index))
+        with_columns(handle, true, |rows| rows.get_declared_type(index).0)
+    }
+    fn sqlite3_column_decltype16(handle: Stmt, index: c_int) -> Text16 {
+        with_columns(handle, true, |rows| rows.get_declared_type(index).1)
+    }
+    fn sqlite3_stmt_explain(handle: Stmt, mode: c_int) -> c_int {
+        let is_changed = mode != sqlite3_stmt_isexplain(handle);
+        with_statement(handle, |statement, _| {
+            statement.pending_error = is_changed.then(|| Error::unsupported("sqlite3_stmt_explain"));
+            if is_changed { ffi::SQLITE_ERROR } else { ffi::SQLITE_OK }
+        })
     }
     fn sqlite3_sql(handle: Stmt) -> Text {
         with_statement(handle, |statement, _| statement.sql.as_ptr())
     }
     fn sqlite3_expanded_sql(handle: Stmt) -> Text {
-        with_statement(handle, |_, _| ptr::null())
+        with_statement(handle, |statement, _| statement.expand_sql().cast_const())
     }
     fn sqlite3_stmt_readonly(handle: Stmt) -> c_int {
         with_statement(handle, |statement, _| statement.is_read_only.into())
@@ -161,28 +206,37 @@ intercept! {
 // Drivers define functions for every connection, so only their use fails.
 intercept! {
     fn sqlite3_create_function(database: Database, name: Text, count: c_int, flags: c_int, data: Opaque, scalar: Opaque, step: Opaque, finish: Opaque) -> c_int {
-        record_definition(database, &read_name(name), [scalar, step])
+        record_definition(database, &read_name(name), Function { argument_count: count }, [scalar, step])
     }
     fn sqlite3_create_function16(database: Database, name: Text16, count: c_int, flags: c_int, data: Opaque, scalar: Opaque, step: Opaque, finish: Opaque) -> c_int {
-        record_definition(database, &decode_utf16(name, -1), [scalar, step])
+        record_definition(database, &decode_utf16(name, -1), Function { argument_count: count }, [scalar, step])
     }
     fn sqlite3_create_function_v2(database: Database, name: Text, count: c_int, flags: c_int, data: Opaque, scalar: Opaque, step: Opaque, finish: Opaque, destroy: Opaque) -> c_int {
-        record_definition(database, &read_name(name), [scalar, step])
+        record_definition(database, &read_name(name), Function { argument_count: count }, [scalar, step])
     }
     fn sqlite3_create_window_function(database: Database, name: Text, count: c_int, flags: c_int, data: Opaque, step: Opaque, finish: Opaque, value: Opaque, inverse: Opaque, destroy: Opaque) -> c_int {
-        record_definition(database, &read_name(name), [step])
+        record_definition(database, &read_name(name), Function { argument_count: count }, [step])
     }
     fn sqlite3_create_collation(database: Database, name: Text, encoding: c_int, data: Opaque, compare: Opaque) -> c_int {
-        record_definition(database, &read_name(name), [compare])
+        record_definition(database, &read_name(name), Collation, [compare])
     }
     fn sqlite3_create_collation16(database: Database, name: Text16, encoding: c_int, data: Opaque, compare: Opaque) -> c_int {
-        record_definition(database, &decode_utf16(name, -1), [compare])
+        record_definition(database, &decode_utf16(name, -1), Collation, [compare])
     }
     fn sqlite3_create_collation_v2(database: Database, name: Text, encoding: c_int, data: Opaque, compare: Opaque, destroy: Opaque) -> c_int {
-        record_definition(database, &read_name(name), [compare])
+        record_definition(database, &read_name(name), Collation, [compare])
+    }
+    fn sqlite3_create_module(database: Database, name: Text, module: Opaque, data: Opaque) -> c_int {
+        record_definition(database, &read_name(name), Module, [module])
+    }
+    fn sqlite3_create_module_v2(database: Database, name: Text, module: Opaque, data: Opaque, destroy: Opaque) -> c_int {
+        record_definition(database, &read_name(name), Module, [module])
+    }
+    fn sqlite3_wal_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
+        record_hook(database, "a WAL hook", callback)
     }
     fn sqlite3_commit_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
-        record_hook(database, "a commit hook", callback)
+        record_hook(database, COMMIT_HOOK, callback)
     }
     fn sqlite3_rollback_hook(database: Database, callback: Opaque, data: Opaque) -> Opaque {
         record_hook(database, "a rollback hook", callback)
@@ -197,8 +251,8 @@ intercept! {
 
 // What needs the database in this process.
 intercept! {
-    fn sqlite3_set_authorizer(database: Database, callback: Opaque, data: Opaque) -> c_int {
-        refuse_callback(database, "an authorizer", callback)
+    fn sqlite3_drop_modules(database: Database, kept_names: Opaque) -> c_int {
+        with_tenant(database, |tenant| defer_refusal(tenant, "sqlite3_drop_modules"))
     }
     fn sqlite3_trace_v2(database: Database, mask: c_uint, callback: Opaque, data: Opaque) -> c_int {
         refuse_callback(database, "tracing", callback)
@@ -210,8 +264,9 @@ intercept! {
         refuse_callback(database, "tracing", callback).map(|_| ptr::null_mut())
     }
     fn sqlite3_backup_init(target: Database, target_schema: Text, source: Database, source_schema: Text) -> Opaque {
-        (with_tenant(source, |_| ()).or(with_tenant(target, |_| ())))
-            .map(|()| Error::unsupported("the backup API").report(target))
+        // JDBC reads the error of the source only.
+        (with_tenant(target, |tenant| _ = defer_refusal(tenant, "the backup API")).or(with_tenant(source, |_| ())))
+            .map(|()| [source, target].map(|database| Error::unsupported("the backup API").report(database)))
             .map(|_| ptr::null_mut())
     }
     fn sqlite3_serialize(database: Database, schema: Text, size: *mut i64, flags: c_uint) -> Opaque {
@@ -282,21 +337,56 @@ unsafe fn finalize_statement(handle: Stmt) -> Option<c_int> {
 unsafe fn record_definition<const N: usize>(
     database: Database,
     name: &str,
+    kind: DefinitionKind,
     callbacks: [Opaque; N],
 ) -> Option<c_int> {
     // SAFETY: `database` is null or open.
     unsafe {
         with_tenant(database, |tenant| {
-            let names = &mut tenant.connection.local_names;
-            match callbacks.iter().all(|callback| callback.is_null()) {
-                true => names.remove(&name.to_ascii_lowercase()),
-                false => names.insert(name.to_ascii_lowercase()),
-            };
             // Columns use these without a statement naming them.
-            is_any_keyword(name, &["BINARY", "NOCASE", "RTRIM"])
-                .then(|| Error::unsupported(&format!("redefining {name}")).report(database))
+            if kind == Collation && is_any_keyword(name, &["BINARY", "NOCASE", "RTRIM"]) {
+                return Some(defer_refusal(tenant, &format!("redefining {name}")));
+            }
+            let is_defined = callbacks.iter().any(|callback| !callback.is_null());
+            tenant
+                .connection
+                .definitions
+                .set_defined(name, kind, is_defined);
+            None
         })?
     }
+}
+
+/// Fails the call and the next statement, since not every driver reads the call's result.
+fn defer_refusal(tenant: &mut Tenant, feature: &str) -> c_int {
+    let error = tenant
+        .connection
+        .pending_error
+        .insert(Error::unsupported(feature));
+    // SAFETY: the database is open while it has a tenant.
+    unsafe { error.clone().report(tenant.database) }
+}
+
+unsafe fn with_columns<T>(
+    handle: Stmt,
+    needs_types: bool,
+    read: impl FnOnce(&Rows) -> T,
+) -> Option<T> {
+    // SAFETY: `handle` is null or a statement.
+    unsafe {
+        with_statement(handle, |statement, connection| {
+            statement.refresh_columns(connection, needs_types);
+            read(&statement.rows)
+        })
+    }
+}
+
+unsafe fn refuse_flags(database: Database, flags: c_uint, output: *mut Stmt) -> Option<c_int> {
+    let is_restricted = flags & (ffi::SQLITE_PREPARE_NO_VTAB as c_uint) != 0;
+    // SAFETY: `database` is null or open, and `output` is writable.
+    is_restricted.then(|| unsafe {
+        refuse_feature(database, "SQLITE_PREPARE_NO_VTAB", output, ptr::null_mut())
+    })?
 }
 
 unsafe fn record_hook(database: Database, name: &'static str, callback: Opaque) -> Option<Opaque> {

@@ -1,12 +1,13 @@
 //! Attaches a tenant's connection and statements to the handle that the program has.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::{ptr, slice};
 
 use libsqlite3_sys as ffi;
-use pagefill_hrana::lexer::parse_statements;
+use pagefill_hrana::lexer::{StatementKind, parse_statements};
+use pagefill_hrana::pragma::PragmaKind;
 
 use crate::connection::Connection;
 use crate::error::{Error, Result};
@@ -90,6 +91,18 @@ unsafe extern "C" fn deny_local_access(
     }
 }
 
+/// Calls code of the program while the tenant is borrowed. SQLite forbids that code to use the
+/// connection, and here its statements would reach the empty database, so they are denied.
+pub unsafe fn run_without_access<T>(database: *mut ffi::sqlite3, call: impl FnOnce() -> T) -> T {
+    // SAFETY: `database` is open, and the borrow leaves these calls to SQLite.
+    unsafe {
+        ffi::sqlite3_set_authorizer(database, Some(deny_all_access), ptr::null_mut());
+        let output = call();
+        ffi::sqlite3_set_authorizer(database, Some(deny_local_access), database.cast());
+        output
+    }
+}
+
 unsafe extern "C" fn drop_tenant(data: *mut c_void) {
     // SAFETY: `data` is the box of `open_tenant`. SQLite closes no handle that has statements
     // unless `sqlite3_close_v2` is called, which waits for them.
@@ -99,7 +112,7 @@ unsafe extern "C" fn drop_tenant(data: *mut c_void) {
     }
 }
 
-unsafe fn open_memory_database(output: *mut *mut ffi::sqlite3, flags: c_int) -> Result<()> {
+pub unsafe fn open_memory_database(output: *mut *mut ffi::sqlite3, flags: c_int) -> Result<()> {
     let flags = flags | ffi::SQLITE_OPEN_READWRITE;
     // SAFETY: `output` is writable, and `from_database` accepts the handle of a failed open.
     unsafe {
@@ -110,47 +123,89 @@ unsafe fn open_memory_database(output: *mut *mut ffi::sqlite3, flags: c_int) -> 
     }
 }
 
+/// The tenant of the handle that this thread is opening.
+struct Opening {
+    location: Option<Result<Location>>,
+    result: Result<()>,
+}
+
+thread_local! {
+    /// A pointer needs no destructor, so an exit handler can use it.
+    static OPENING: Cell<*mut Opening> = const { Cell::new(ptr::null_mut()) };
+}
+
+/// Attaches the tenant of [`OPENING`], if there is one. As the first automatic extension, it makes the
+/// calls of the others reach the tenant.
+pub unsafe extern "C" fn attach_opening_tenant(
+    database: *mut ffi::sqlite3,
+    _: *mut *mut c_char,
+    _: *const ffi::sqlite3_api_routines,
+) -> c_int {
+    // SAFETY: the pointer is null or that of `open_tenant`, which is opening `database`.
+    unsafe {
+        if let Some(opening) = OPENING.take().as_mut()
+            && let Some(location) = opening.location.take()
+        {
+            opening.result = location.and_then(|location| attach_tenant(database, location));
+            // A program that ignores a failure must not write to the empty database.
+            if opening.result.is_err() {
+                ffi::sqlite3_set_authorizer(database, Some(deny_all_access), ptr::null_mut());
+            }
+        }
+    }
+    ffi::SQLITE_OK
+}
+
+unsafe fn attach_tenant(database: *mut ffi::sqlite3, location: Location) -> Result<()> {
+    // SAFETY: `database` is open, and owns the tenant until it is closed.
+    unsafe {
+        let (connection, mut row_database) =
+            (Connection::open(database, location)?, ptr::null_mut());
+        open_memory_database(&mut row_database, ffi::SQLITE_OPEN_FULLMUTEX)?;
+        // An automatic extension may have set one.
+        ffi::sqlite3_set_authorizer(row_database, None, ptr::null_mut());
+        let tenant = Box::new(RefCell::new(Tenant {
+            database,
+            connection,
+            statements: HashMap::new(),
+            row_database,
+            is_closing: false,
+        }));
+        ffi::sqlite3_set_authorizer(database, Some(deny_local_access), database.cast());
+        let (key, data) = (CLIENT_DATA_KEY.as_ptr(), Box::into_raw(tenant).cast());
+        ffi::sqlite3_set_clientdata(database, key, data, Some(drop_tenant));
+    }
+    Ok(())
+}
+
 /// Returns `None` if `name` is a local database. Like SQLite, it does not read the database yet.
 pub unsafe fn open_tenant(
     name: &[u8],
     output: *mut *mut ffi::sqlite3,
     flags: c_int,
 ) -> Option<c_int> {
-    let location = Location::find(name)?;
+    if flags & ffi::SQLITE_OPEN_MEMORY != 0 {
+        return None;
+    }
+    let mut location = Location::find(name)?;
+    if let Ok(location) = &mut location {
+        location.is_read_only |= flags & ffi::SQLITE_OPEN_READONLY != 0;
+    }
+    let (location, result) = (Some(location), Ok(()));
+    let mut opening = Opening { location, result };
     let handle_flags = flags & ffi::SQLITE_OPEN_EXRESCODE | ffi::SQLITE_OPEN_FULLMUTEX;
-    // SAFETY: `output` is writable, and the handle owns the tenant until it is closed.
+    OPENING.set(&raw mut opening);
+    // SAFETY: `output` is writable, and `OPENING` is null again before `opening` is read.
     unsafe {
         if open_memory_database(output, handle_flags).is_err() {
+            OPENING.take();
             return Some(ffi::sqlite3_errcode(*output));
         }
-        let database = *output;
-        let create_tenant = || {
-            let mut location = location?;
-            location.is_read_only |= flags & ffi::SQLITE_OPEN_READONLY != 0;
-            let (connection, mut row_database) =
-                (Connection::open(database, location)?, ptr::null_mut());
-            open_memory_database(&mut row_database, ffi::SQLITE_OPEN_FULLMUTEX)?;
-            Ok(Box::new(RefCell::new(Tenant {
-                database,
-                connection,
-                statements: HashMap::new(),
-                row_database,
-                is_closing: false,
-            })))
-        };
-        let result: Result<_> = create_tenant();
-        // A program that ignores a failure must not write to the empty database.
-        let authorizer = if result.is_ok() {
-            deny_local_access
-        } else {
-            deny_all_access
-        };
-        ffi::sqlite3_set_authorizer(database, Some(authorizer), database.cast());
-        let result = result.map(|tenant| {
-            let (key, data) = (CLIENT_DATA_KEY.as_ptr(), Box::into_raw(tenant).cast());
-            ffi::sqlite3_set_clientdata(database, key, data, Some(drop_tenant))
-        });
-        Some(report_result(database, result))
+        attach_opening_tenant(*output, ptr::null_mut(), ptr::null());
+        Some(report_result(
+            *output,
+            opening.result.map(|()| ffi::SQLITE_OK),
+        ))
     }
 }
 
@@ -188,10 +243,21 @@ impl Tenant {
         };
         let start = parsed.sql.as_ptr().addr() - sql.as_ptr().addr();
         let end = sql.len().min(start + parsed.sql.len() + ";".len());
-        let description = self.connection.describe_statement(&parsed)?;
+        let (description, is_current) = self.connection.describe_statement(&parsed)?;
+        self.connection.authorize_statement(&parsed)?;
+        // SQLite applies a setting when it prepares the pragma, and some programs never step it.
+        if let StatementKind::Pragma {
+            kind: PragmaKind::Setting,
+            ..
+        } = parsed.kind
+        {
+            self.connection.execute_statement(&parsed, Vec::new())?;
+        }
         // SAFETY: both databases are open until the tenant is dropped.
-        let statement =
+        let mut statement =
             unsafe { Statement::new(self.database, self.row_database, &sql[..end], &description) }?;
+        statement.has_current_columns = is_current;
+        statement.authorizer_count = self.connection.get_authorizer_count();
         let handle = statement.handle;
         self.statements.insert(handle, statement);
         Ok((handle, end))

@@ -7,13 +7,18 @@
 //!
 //! Safety: every unsafe function here has the contract that SQLite documents for its arguments.
 
+mod authorizer;
 mod connection;
+mod definitions;
 mod error;
 mod executor;
 mod exports;
 mod forward;
 mod handle;
+mod handlers;
 mod location;
+mod options;
+mod quoting;
 mod rows;
 mod script;
 mod statement;

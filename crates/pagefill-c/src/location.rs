@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use libsqlite3_sys as ffi;
@@ -17,6 +18,7 @@ pub struct Location {
     pub config: Config,
     pub root_certificates: Option<Vec<u8>>,
     pub is_read_only: bool,
+    pub link_path: Option<PathBuf>,
 }
 
 fn report_invalid(message: String) -> Error {
@@ -25,6 +27,18 @@ fn report_invalid(message: String) -> Error {
 
 fn read_file(path: &OsStr) -> Result<Vec<u8>> {
     fs::read(path).map_err(|error| report_invalid(format!("cannot read {path:?}: {error}")))
+}
+
+/// Fails if the file is empty. ORMs truncate a database's file to drop its tables, and then continue on
+/// their connection as if the tenant had none.
+pub fn check_link_file(path: &Path) -> Result<()> {
+    match fs::metadata(path).is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0) {
+        true => Err(report_invalid(format!(
+            "{path:?} is empty, and must hold the tenant's URL. A command that empties a database's \
+             file, such as migrate:fresh, does not change the tenant"
+        ))),
+        false => Ok(()),
+    }
 }
 
 fn is_url(name: &[u8]) -> bool {
@@ -42,7 +56,13 @@ impl Location {
             Some(mut parts) => (parts.next()?, parts.next().unwrap_or_default()),
             None => (name, &[][..]),
         };
-        path.ends_with(LINK_SUFFIX).then(|| {
+        let has_parameter = |name: &str, values: &[&str]| {
+            form_urlencoded::parse(query)
+                .any(|(key, value)| key == name && values.contains(&&*value))
+        };
+        (path.ends_with(LINK_SUFFIX) && !has_parameter("mode", &["memory"])).then(|| {
+            let link_path = Path::new(OsStr::from_bytes(path));
+            check_link_file(link_path)?;
             let contents = read_file(OsStr::from_bytes(path))?;
             let contents = String::from_utf8_lossy(&contents);
             let url = contents.trim_start_matches('\u{feff}').trim();
@@ -52,8 +72,9 @@ impl Location {
                 return Err(report_invalid(message));
             }
             let mut location = Self::parse(url)?;
-            location.is_read_only |=
-                form_urlencoded::parse(query).any(|(key, value)| key == "mode" && value == "ro");
+            location.is_read_only |= has_parameter("mode", &["ro"])
+                || has_parameter("immutable", &["1", "true", "yes", "on"]);
+            location.link_path = std::path::absolute(link_path).ok();
             Ok(location)
         })
     }
@@ -93,6 +114,7 @@ impl Location {
             config: config.with_token(&token)?,
             root_certificates: ca_path.as_deref().map(read_file).transpose()?,
             is_read_only,
+            link_path: None,
         })
     }
 }

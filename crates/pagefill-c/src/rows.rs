@@ -77,9 +77,18 @@ unsafe fn bind_value(statement: *mut ffi::sqlite3_stmt, index: c_int, value: &Va
     }
 }
 
+fn copy_declared_type(column: &Column) -> Option<(CString, Vec<u16>)> {
+    let text = column.decltype.as_deref()?;
+    Some((
+        CString::new(text).ok()?,
+        text.encode_utf16().chain([0]).collect(),
+    ))
+}
+
 pub struct Rows {
     pub columns: Vec<Column>,
-    declared_types: Vec<Option<CString>>,
+    /// In UTF-8, and in UTF-16 with a terminator.
+    declared_types: Vec<Option<(CString, Vec<u16>)>>,
     /// `SELECT ? AS name, ...`, or a statement without columns.
     pub local_statement: *mut ffi::sqlite3_stmt,
     remaining_rows: vec::IntoIter<Row>,
@@ -94,9 +103,8 @@ impl Rows {
             [] => "BEGIN".to_owned(),
             terms => format!("SELECT {}", terms.join(",")),
         };
-        let copy_type = |column: &Column| CString::new(column.decltype.as_deref()?).ok();
         Ok(Self {
-            declared_types: columns.iter().map(copy_type).collect(),
+            declared_types: columns.iter().map(copy_declared_type).collect(),
             columns,
             // SAFETY: `database` is open.
             local_statement: unsafe { prepare_statement(database, &sql) }?,
@@ -104,9 +112,19 @@ impl Rows {
         })
     }
 
-    pub fn get_declared_type(&self, index: c_int) -> *const c_char {
-        let declared_type = self.declared_types.get(index as usize);
-        (declared_type.and_then(Option::as_ref)).map_or(ptr::null(), |text| text.as_ptr())
+    /// Returns the text in UTF-8 and in UTF-16, or null twice.
+    pub fn get_declared_type(&self, index: c_int) -> (*const c_char, *const u16) {
+        match self.declared_types.get(index as usize) {
+            Some(Some((text, text16))) => (text.as_ptr(), text16.as_ptr()),
+            _ => (ptr::null(), ptr::null()),
+        }
+    }
+
+    pub fn replace_declared_types(&mut self, columns: &[Column]) {
+        self.declared_types = columns.iter().map(copy_declared_type).collect();
+        for (column, new_column) in self.columns.iter_mut().zip(columns) {
+            column.decltype.clone_from(&new_column.decltype);
+        }
     }
 
     pub fn replace_rows(&mut self, rows: Vec<Row>) {

@@ -23,10 +23,15 @@ pub unsafe fn execute_script(
     unsafe {
         let mutex = ffi::sqlite3_db_mutex(database);
         ffi::sqlite3_mutex_enter(mutex);
-        let result = read_sql(sql, -1).and_then(|sql| match callback {
-            None => execute_without_rows(database, sql),
-            Some(callback) => parse_statements(sql)
-                .try_for_each(|statement| report_rows(database, statement.sql, callback, context)),
+        let result = read_sql(sql, -1).and_then(|sql| {
+            let needs_steps = with_tenant(database, |tenant| {
+                let needs_preparation = |statement| tenant.connection.needs_preparation(&statement);
+                callback.is_some() || parse_statements(sql).any(needs_preparation)
+            });
+            match needs_steps {
+                Some(true) => step_statements(database, sql, callback, context),
+                _ => execute_without_rows(database, sql),
+            }
         });
         let code = report_result(database, result.map(|()| ffi::SQLITE_OK));
         if let Some(message) = message.as_mut() {
@@ -46,6 +51,7 @@ unsafe fn execute_without_rows(database: *mut ffi::sqlite3, sql: &str) -> Result
     let result = unsafe {
         with_tenant(database, |tenant| match statements.as_slice() {
             [] => Ok(()),
+            _ if let Err(error) = clear_interrupt(database) => Err(error),
             // This gets `changes()` at once, and ends a lost transaction without a server.
             [statement]
                 if statement.kind == StatementKind::RowWrite
@@ -59,10 +65,45 @@ unsafe fn execute_without_rows(database: *mut ffi::sqlite3, sql: &str) -> Result
     result.unwrap_or(Ok(()))
 }
 
+/// SQLite forgets an interrupt when a statement starts while no other runs, and otherwise fails it.
+unsafe fn clear_interrupt(database: *mut ffi::sqlite3) -> Result<()> {
+    // SAFETY: `database` is open, and within `with_tenant` the statement is local.
+    unsafe {
+        let (sql, null) = (c"SELECT 1".as_ptr(), ptr::null_mut());
+        match ffi::sqlite3_is_interrupted(database) != 0
+            && ffi::sqlite3_exec(database, sql, None, null, null.cast()) != ffi::SQLITE_OK
+        {
+            true => Err(Error::from_database(database)),
+            false => Ok(()),
+        }
+    }
+}
+
+unsafe fn step_statements(
+    database: *mut ffi::sqlite3,
+    sql: &str,
+    callback: Option<RowCallback>,
+    context: *mut c_void,
+) -> Result<()> {
+    // SAFETY: `database` is open.
+    let is_autocommit = || unsafe { ffi::sqlite3_get_autocommit(database) } != 0;
+    let (mut has_write, mut has_committed) = (!is_autocommit(), false);
+    for statement in parse_statements(sql) {
+        // SAFETY: as above.
+        match unsafe { report_rows(database, statement.sql, callback, context) } {
+            Err(error) if has_committed => return Err(error.after_possible_commit()),
+            result => result?,
+        }
+        has_write = (has_write || statement.kind.is_write()) && !statement.is_full_rollback();
+        has_committed |= has_write && is_autocommit();
+    }
+    Ok(())
+}
+
 unsafe fn report_rows(
     database: *mut ffi::sqlite3,
     sql: &str,
-    callback: RowCallback,
+    callback: Option<RowCallback>,
     context: *mut c_void,
 ) -> Result<()> {
     // SAFETY: `database` is open, and the strings stay valid until the next step.
@@ -74,6 +115,9 @@ unsafe fn report_rows(
                 ffi::SQLITE_DONE => break Ok(()),
                 _ => break Err(Error::from_database(database)),
             }
+            let Some(callback) = callback else {
+                continue;
+            };
             let count = ffi::sqlite3_column_count(statement);
             let list_texts = |get_text: &dyn Fn(c_int) -> *const c_char| {
                 let texts = (0..count).map(|index| get_text(index).cast_mut());

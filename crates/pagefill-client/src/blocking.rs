@@ -1,11 +1,14 @@
 //! The driver for programs without an async runtime. Each call runs on the calling thread.
 //!
 //! Calling or dropping these types inside an async runtime panics.
+//!
+//! The caller's iterators and conversions run outside the runtime, which other threads need meanwhile.
 
 use std::sync::Arc;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::connection::collect_chunk;
 use crate::{
     Config, Description, Error, Parameters, QueryResult, Result, Statement, TransactionMode,
 };
@@ -46,6 +49,36 @@ impl Client {
     }
 }
 
+fn run_many(
+    (runtime, connection): (&Runtime, &mut crate::Connection),
+    sql: &str,
+    parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
+    returns_rows: bool,
+) -> Result<QueryResult> {
+    let is_autocommit = !connection.is_in_transaction();
+    let mut parameter_sets = parameter_sets.into_iter().map(Into::into).peekable();
+    let (mut completed_count, mut total) = (0, QueryResult::default());
+    while let Some(chunk) = collect_chunk(sql, &mut parameter_sets) {
+        let set_count = chunk.len();
+        let result = runtime.block_on(connection.run_many(sql, chunk, returns_rows));
+        let mut result =
+            result.map_err(|error| error.after_statements(completed_count, is_autocommit))?;
+        completed_count += set_count;
+        total.rows.append(&mut result.rows);
+        total.affected_row_count += result.affected_row_count;
+        (total.columns, total.last_insert_rowid) = (result.columns, result.last_insert_rowid);
+    }
+    Ok(total)
+}
+
+/// Runs `future` for a destructor, which can be that of a thread-local and follow the runtime's own.
+fn block_on_in_drop(runtime: &Runtime, future: impl Future<Output = ()> + Send) {
+    match Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed()) {
+        true => std::thread::scope(|scope| drop(scope.spawn(|| runtime.block_on(future)))),
+        false => runtime.block_on(future),
+    }
+}
+
 /// Defines the methods that connections and transactions share.
 macro_rules! define_statement_methods {
     ($get_inner:expr) => {
@@ -56,7 +89,7 @@ macro_rules! define_statement_methods {
             parameters: impl Into<Parameters>,
         ) -> Result<QueryResult> {
             let (runtime, inner) = $get_inner(self);
-            runtime.block_on(inner.execute(sql, parameters))
+            runtime.block_on(inner.execute(sql, parameters.into()))
         }
 
         /// See [`crate::Connection::execute_batch`].
@@ -65,6 +98,7 @@ macro_rules! define_statement_methods {
             statements: impl IntoIterator<Item = impl Into<Statement>>,
         ) -> Result<Vec<QueryResult>> {
             let (runtime, inner) = $get_inner(self);
+            let statements = Vec::<Statement>::from_iter(statements.into_iter().map(Into::into));
             runtime.block_on(inner.execute_batch(statements))
         }
 
@@ -74,8 +108,8 @@ macro_rules! define_statement_methods {
             sql: &str,
             parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
         ) -> Result<u64> {
-            let (runtime, inner) = $get_inner(self);
-            runtime.block_on(inner.execute_many(sql, parameter_sets))
+            let result = run_many(self.get_connection()?, sql, parameter_sets, false)?;
+            Ok(result.affected_row_count)
         }
 
         /// See [`crate::Connection::query_many`].
@@ -84,8 +118,7 @@ macro_rules! define_statement_methods {
             sql: &str,
             parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
         ) -> Result<QueryResult> {
-            let (runtime, inner) = $get_inner(self);
-            runtime.block_on(inner.query_many(sql, parameter_sets))
+            run_many(self.get_connection()?, sql, parameter_sets, true)
         }
 
         /// See [`crate::Connection::execute_script`].
@@ -105,6 +138,10 @@ pub struct Connection {
 impl Connection {
     fn get_inner(&mut self) -> (&Runtime, &mut crate::Connection) {
         (&self.runtime, &mut self.inner)
+    }
+
+    fn get_connection(&mut self) -> Result<(&Runtime, &mut crate::Connection)> {
+        Ok(self.get_inner())
     }
 
     define_statement_methods!(Self::get_inner);
@@ -148,7 +185,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.runtime.block_on(self.inner.reset());
+        block_on_in_drop(&self.runtime, self.inner.reset());
     }
 }
 
@@ -161,6 +198,10 @@ pub struct Transaction<'a> {
 impl<'a> Transaction<'a> {
     fn get_inner(&mut self) -> (&Runtime, &mut crate::Transaction<'a>) {
         (self.runtime, &mut self.inner)
+    }
+
+    fn get_connection(&mut self) -> Result<(&Runtime, &mut crate::Connection)> {
+        Ok((self.runtime, self.inner.get_connection()?))
     }
 
     define_statement_methods!(Self::get_inner);
@@ -176,6 +217,6 @@ impl<'a> Transaction<'a> {
 
 impl Drop for Transaction<'_> {
     fn drop(&mut self) {
-        self.runtime.block_on(self.inner.connection.rollback());
+        block_on_in_drop(self.runtime, self.inner.connection.rollback());
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use pagefill_hrana::lexer::{StatementKind, classify_statement, split_statements};
 use pagefill_hrana::{Stmt, StreamRequest};
 
+pub(crate) use self::execution::collect_chunk;
 use self::execution::{Atomicity, list_texts};
 use crate::effects::{Control, Effects};
 use crate::relay::fetch_dump;
@@ -241,6 +242,11 @@ impl Connection {
     /// Returns `last_insert_rowid()` as of the last result, a script's included.
     pub fn get_last_insert_rowid(&self) -> Option<i64> {
         self.last_insert_rowid
+    }
+
+    /// Returns the value of the pragma with the lowercase `name`, if a statement has set it.
+    pub fn get_setting(&self, name: &str) -> Option<i64> {
+        self.stream.get_setting(name)
     }
 
     /// Returns whether the open transaction can only be rolled back.

@@ -30,6 +30,10 @@ impl ConnectionState {
         self.settings.is_empty() && !self.may_have_temporary_objects && self.stored_sql.is_empty()
     }
 
+    pub fn get_setting(&self, name: &str) -> Option<i64> {
+        *self.settings.get(name)?
+    }
+
     /// Returns the state after a request with `effects`, before its probe has been applied.
     pub fn predict(self, effects: &Effects) -> Self {
         let mut state = self;
@@ -39,8 +43,9 @@ impl ConnectionState {
         state
     }
 
-    /// Returns the queries for what is not known.
-    pub fn create_probe(&self) -> Option<Batch> {
+    /// Returns the queries for what is not known. With `keeps_transient_setting` they read no table,
+    /// since the end of that read's transaction would reset [`TRANSIENT_SETTING`].
+    pub fn create_probe(&self, keeps_transient_setting: bool) -> Option<Batch> {
         let unread_settings = self.settings.iter().filter(|(_, value)| value.is_none());
         let mut steps: Vec<_> = unread_settings
             .map(|(name, _)| match name.as_str() {
@@ -48,7 +53,7 @@ impl ConnectionState {
                 _ => create_step(None, &format!("PRAGMA {name}")),
             })
             .collect();
-        if self.may_have_temporary_objects {
+        if self.may_have_temporary_objects && !keeps_transient_setting {
             // Inside a transaction, a rollback could bring a dropped object back.
             let sql = "SELECT 1 FROM sqlite_temp_master LIMIT 1";
             steps.push(create_step(Some(BatchCond::IsAutocommit), sql));

@@ -68,6 +68,8 @@ pub(crate) struct Session {
     has_lost_auto_vacuum: bool,
     /// Whether a [`TRANSIENT_SETTING`] may wait for the next transaction, whose replay would lack it.
     has_transient_setting: bool,
+    /// Whether a server may keep the stream's connection although `state` is empty again.
+    has_modified_connection: bool,
 }
 
 impl Session {
@@ -86,6 +88,7 @@ impl Session {
             has_pending_auto_vacuum: false,
             has_lost_auto_vacuum: false,
             has_transient_setting: false,
+            has_modified_connection: false,
         }
     }
 
@@ -116,7 +119,9 @@ impl Session {
 
     /// Returns the baton of a stream outside a transaction that has state on a server.
     pub fn get_stateful_baton(&self) -> Option<&str> {
-        self.baton.as_deref().filter(|_| !self.state.is_empty())
+        self.baton
+            .as_deref()
+            .filter(|_| !self.state.is_empty() || self.has_modified_connection)
     }
 
     /// Forgets the transaction, and returns its baton. The stream counts as lost until [`Self::resume`].
@@ -155,8 +160,13 @@ impl Session {
         }
         self.check_lost_state(effects)?;
         let (next_state, mut has_probe) = (state.predict(effects), false);
+        // A write outside a transaction resets that setting itself.
+        let keeps_transient_setting =
+            sets_transient_setting(effects) || (self.has_transient_setting && !effects.may_write);
         if let Payload::Pipeline(requests) = &mut payload
-            && let Some(batch) = next_state.create_probe().filter(|_| !effects.closes_stream)
+            && let Some(batch) = next_state
+                .create_probe(keeps_transient_setting)
+                .filter(|_| !effects.closes_stream)
         {
             requests.push(StreamRequest::Batch { batch });
             has_probe = true;
@@ -293,9 +303,11 @@ impl Session {
         if let Some(is_pending) = effects.leaves_auto_vacuum_pending {
             (self.has_pending_auto_vacuum, self.has_lost_auto_vacuum) = (is_pending, false);
         }
-        let sets_transient = (effects.setting_names.iter()).any(|name| name == TRANSIENT_SETTING);
         self.has_transient_setting =
-            is_autocommit && (self.has_transient_setting || sets_transient);
+            is_autocommit && (self.has_transient_setting || sets_transient_setting(effects));
+        self.has_modified_connection |= effects.creates_temporary_object
+            || !effects.setting_names.is_empty()
+            || effects.leaves_auto_vacuum_pending.is_some();
         self.needs_restoration = false;
     }
 
@@ -480,6 +492,10 @@ impl Session {
         self.needs_restoration = false;
         Ok(())
     }
+}
+
+fn sets_transient_setting(effects: &Effects) -> bool {
+    (effects.setting_names.iter()).any(|name| name == TRANSIENT_SETTING)
 }
 
 /// If the stream is known to be gone, returns a baton for [`Session::restart`].

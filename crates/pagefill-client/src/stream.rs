@@ -65,6 +65,10 @@ impl Stream {
         &self.session.router
     }
 
+    pub fn get_setting(&self, name: &str) -> Option<i64> {
+        self.session.get_state().get_setting(name)
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.queued_begin.is_some()
             || self.session.get_facts().is_some()

@@ -12,7 +12,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.driver_programs import build_rust_program, run_program
 from support.tenant import start_tenant
 
-CASES = [Case(bug=394, expected_failure=".")]
+CASES = [Case(bug=394)]
 RESOURCES = Resources(seconds=90, cores=4)
 
 RUST_PROGRAM = """

@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import build_library_environment
 from support.tenant import start_tenant
 
-CASES = [Case(bug=391, expected_failure="."), Case(bug=391, flags="--thread", expected_failure=".")]
+CASES = [Case(bug=391), Case(bug=391, flags="--thread")]
 
 C_PROGRAM = """
 #include <pthread.h>

@@ -9,7 +9,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import Database, SqliteError
 from support.tenant import start_tenant
 
-CASES = [Case(bug=410, expected_failure=".")]
+CASES = [Case(bug=410)]
 
 # It takes longer than the library's polling interval of 20 ms.
 SLOW_INSERT = """WITH RECURSIVE numbers (value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM numbers LIMIT 2000000)

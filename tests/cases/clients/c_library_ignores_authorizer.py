@@ -12,7 +12,7 @@ from support.c_library import build_go_program, build_library_environment, creat
 from support.driver_programs import run_program
 from support.tenant import start_tenant
 
-CASES = [Case(bug=337, expected_failure="."), Case(bug=337, flags="--php", expected_failure=".")]
+CASES = [Case(bug=337), Case(bug=337, flags="--php")]
 
 STATEMENTS = ("CREATE TABLE orders (id)", "INSERT INTO orders VALUES (1), (2)")
 GO_PROGRAM = """

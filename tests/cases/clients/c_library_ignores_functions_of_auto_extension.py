@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import Database, SqliteError, load_library
 from support.tenant import start_tenant
 
-CASES = [Case(bug=338, expected_failure=".")]
+CASES = [Case(bug=338)]
 
 SQLITE_UTF8 = 1
 SQLITE_TRANSIENT = ctypes.c_void_p(-1)

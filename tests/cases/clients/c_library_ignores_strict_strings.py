@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import Database, SqliteError
 from support.tenant import start_tenant
 
-CASES = [Case(bug=336, expected_failure=".")]
+CASES = [Case(bug=336)]
 
 SQLITE_DBCONFIG_DQS_DML = 1013
 

@@ -16,9 +16,9 @@ from support.c_library import Database
 from support.tenant import start_tenant
 
 CASES = [
-    Case(bug=339, expected_failure="."),
-    Case(bug=339, flags="--rowid", expected_failure="."),
-    Case(bug=339, flags="--total", expected_failure="."),
+    Case(bug=339),
+    Case(bug=339, flags="--rowid"),
+    Case(bug=339, flags="--total"),
 ]
 
 SQLITE_DBCONFIG_ENABLE_FKEY = 1002

@@ -13,7 +13,7 @@ from support.clients import run_client
 from support.driver_programs import write_file
 from support.tenant import start_tenant
 
-CASES = [Case(bug=335, expected_failure="."), Case(bug=335, flags="--returning", expected_failure=".")]
+CASES = [Case(bug=335), Case(bug=335, flags="--returning")]
 
 RUBY_SOURCE = """
 require 'active_record'

@@ -15,7 +15,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import LIBRARY_PATH, Database
 from support.tenant import start_tenant
 
-CASES = [Case(bug=335, expected_failure="."), Case(bug=335, flags="--active-record", expected_failure=".")]
+CASES = [Case(bug=335), Case(bug=335, flags="--active-record")]
 
 SCHEMA = """CREATE TABLE accounts (id INTEGER PRIMARY KEY, legacy_code, balance, credit_limit);
             INSERT INTO accounts VALUES (1, 0, 25, 5000)"""

@@ -1,15 +1,14 @@
 """Eloquent's `dropAllTables()` succeeds, drops no table, and empties the `.pagefill` file with the URL and the token.
 
 `migrate:fresh`, `db:wipe` and `RefreshDatabase` call it. With `--active-record`, the task behind `db:drop` and `db:reset`
-deletes the file and reports "Dropped database". `--control` uses a local database. A documented difference is accepted.
+deletes the file and reports "Dropped database". `--control` uses a local database.
 """
 
-import re
 import sys
 
 from harness import BugFound, Case, Cluster, run_case
 from support.c_library import ELOQUENT_PRELUDE, build_library_environment, create_link_file
-from support.driver_programs import REPOSITORY_ROOT, run_program
+from support.driver_programs import run_program
 from support.tenant import start_tenant
 
 CASES = [Case(bug=340, expected_failure="."), Case(bug=340, flags="--active-record", expected_failure=".")]
@@ -45,12 +44,9 @@ def check_reset(cluster: Cluster, is_control: bool) -> str:
     has_succeeded = run_program([*command, file_path if is_control else link_path], build_library_environment(cluster))
     tables = cluster.execute_sql("app", "SELECT name FROM sqlite_schema")
     contents = link_path.read_text() if link_path.exists() else None
-    manual = "".join(
-        (REPOSITORY_ROOT / path).read_text() for path in ("docs/c-library.md", "crates/pagefill-c/README.md")
-    )
-    if ((has_succeeded and tables) or contents != url) and not re.search("migrate:fresh|db:drop", manual):
+    if (has_succeeded and tables) or contents != url:
         raise BugFound(f"success: {has_succeeded}; the tenant still has {tables}, and the link file holds {contents!r}")
-    return "the reset works, fails or is documented"
+    return "the reset works or fails"
 
 
 run_case(check_reset)

@@ -10,7 +10,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import build_library_environment, create_link_file
 from support.tenant import start_tenant
 
-CASES = [Case(bug=392, expected_failure=".")]
+CASES = [Case(bug=392)]
 
 PHP_SOURCE = """
 $statement = (new SQLite3($argv[1]))->prepare("SELECT ?");

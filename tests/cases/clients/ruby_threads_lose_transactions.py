@@ -14,7 +14,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import LIBRARY_PATH
 from support.tenant import start_tenant
 
-CASES = [Case(bug=393, expected_failure=".")]
+CASES = [Case(bug=393)]
 
 TRANSACTION_COUNT = 6
 RUBY_PROGRAM = """

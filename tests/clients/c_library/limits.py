@@ -1,10 +1,13 @@
 """Checks what differs from a file, on the tenant whose URL with a query is the argument."""
 
+import ctypes
 import os
 import sqlite3
 import sys
+import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from ctypes import byref, c_char_p, c_void_p
 
 URL = sys.argv.pop()
 
@@ -36,6 +39,39 @@ class LimitTest(unittest.TestCase):
         ):
             with self.assertRaisesRegex(sqlite3.OperationalError, "not available on a pagefill"):
                 operation()
+
+    def test_call_without_effect_fails_the_next_statement(self) -> None:
+        library = ctypes.CDLL("libsqlite3.so.0")
+        library.sqlite3_errmsg.restype = c_char_p
+        ignore_action = ctypes.CFUNCTYPE(ctypes.c_int)(lambda: sqlite3.SQLITE_IGNORE)
+        for expected_name, function, *arguments in (
+            (b"ENABLE_TRIGGER", "db_config", 1003, 0, None),
+            (b"RESET_DATABASE", "db_config", 1009, 1, None),
+            (b"ENABLE_VIEW", "db_config", 1015, 0, None),
+            (b"ENABLE_COMMENTS", "db_config", 1022, 0, None),
+            (b"SQLITE_IGNORE", "set_authorizer", ignore_action, None),
+            (b"WAL hook", "wal_hook", ignore_action, None),
+            (b"sqlite3_drop_modules", "drop_modules", None),
+            (b"redefining RTRIM", "create_collation", b"RTRIM", 1, None, ignore_action),
+            (b"module json_each", "create_module", b"json_each", bytes(256), None),
+            (b"sqlite3_set_last_insert_rowid", "set_last_insert_rowid", ctypes.c_int64(5)),
+        ):
+            database = c_void_p()
+            library.sqlite3_open(URL.encode(), byref(database))
+            getattr(library, f"sqlite3_{function}")(database, *arguments)
+            sql = b"INSERT INTO t SELECT last_insert_rowid() FROM json_each('[1]')"
+            self.assertEqual(library.sqlite3_exec(database, sql, None, None, None), 1)
+            self.assertIn(expected_name, library.sqlite3_errmsg(database))
+        self.assertEqual(self.count_rows(), 0)
+
+    def test_emptied_link_file_fails_its_connections(self) -> None:
+        with tempfile.NamedTemporaryFile("w", suffix=".pagefill") as link_file:
+            print(URL, file=link_file, flush=True)
+            connection = sqlite3.connect(link_file.name)
+            connection.execute("SELECT 1")
+            link_file.truncate(0)
+            with self.assertRaisesRegex(sqlite3.OperationalError, "is empty"):
+                connection.execute("SELECT 1")
 
     def test_invalid_names_fail(self) -> None:
         for name, expected_message in (

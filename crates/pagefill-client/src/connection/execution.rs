@@ -1,5 +1,7 @@
 //! Turns statements into requests, and their results into rows, errors and aborted transactions.
 
+use std::iter::Peekable;
+
 use pagefill_hrana::{BatchCond, SqlSource, Stmt, StreamRequest};
 
 use super::Connection;
@@ -39,7 +41,7 @@ struct BatchOptions<'a> {
 }
 
 impl Connection {
-    pub(super) async fn run_many(
+    pub(crate) async fn run_many(
         &mut self,
         sql: &str,
         parameter_sets: impl IntoIterator<Item = impl Into<Parameters>>,
@@ -65,15 +67,9 @@ impl Connection {
         let is_autocommit = !self.is_in_transaction();
         let mut parameter_sets = parameter_sets.into_iter().map(Into::into).peekable();
         let (mut completed_count, mut total) = (0, StepResult::default());
-        while parameter_sets.peek().is_some() {
-            let (mut statements, mut byte_count) = (Vec::new(), 0);
-            while let Some(parameters) = parameter_sets.next_if(|parameters: &Parameters| {
-                // The server limits the SQL of a request with stored SQL counted for each use.
-                byte_count += STEP_BYTES + sql.len() as u64 / 64 + parameters.estimate_bytes();
-                statements.is_empty() || byte_count <= CHUNK_BYTES
-            }) {
-                statements.push(parameters.bind_to(template.clone()));
-            }
+        while let Some(chunk) = collect_chunk(sql, &mut parameter_sets) {
+            let bind = |parameters: Parameters| parameters.bind_to(template.clone());
+            let statements = chunk.into_iter().map(bind).collect();
             let results = self.run_batch(statements, options).await;
             let results =
                 results.map_err(|error| error.after_statements(completed_count, is_autocommit))?;
@@ -253,6 +249,22 @@ impl Connection {
             self.stream.record_abort(error);
         }
     }
+}
+
+/// Returns the next parameter sets of `sql` that fit in one request, unless none is left.
+pub(crate) fn collect_chunk(
+    sql: &str,
+    parameter_sets: &mut Peekable<impl Iterator<Item = Parameters>>,
+) -> Option<Vec<Parameters>> {
+    let (mut chunk, mut byte_count) = (Vec::new(), 0);
+    while let Some(parameters) = parameter_sets.next_if(|parameters| {
+        // The server limits the SQL of a request with stored SQL counted for each use.
+        byte_count += STEP_BYTES + sql.len() as u64 / 64 + parameters.estimate_bytes();
+        chunk.is_empty() || byte_count <= CHUNK_BYTES
+    }) {
+        chunk.push(parameters);
+    }
+    (!chunk.is_empty()).then_some(chunk)
 }
 
 pub(super) fn list_texts(statements: &[Stmt]) -> impl Iterator<Item = &str> {
