@@ -32,6 +32,10 @@ pub struct Garbage {
     floor_epoch: Epoch,
     epoch_ends: VecDeque<EpochEnd>,
     grace_end: Instant,
+    /// Whether key archives remain for a later collection, although the manifest may not change.
+    pub has_retained_archives: bool,
+    /// Whether layers remain that the manifest does not reach, and that may yet be published.
+    has_unpublished_layers: bool,
 }
 
 /// The layer segments of a tenant, and the pins that no fork needs any more.
@@ -97,15 +101,18 @@ impl Inventory {
         manifest: Manifest,
         is_final: impl Fn(LayerId) -> bool,
     ) -> Result<Garbage, StorageError> {
-        let key_archives = bucket.list_expired_key_archives().await?;
+        let (key_archives, has_retained_archives) = bucket.list_expired_key_archives().await?;
         let reachability = Reachability::new(&manifest);
+        let (final_segments, unpublished_segments): (Vec<_>, Vec<_>) = (self.segments.into_iter())
+            .filter(|(_, id)| !reachability.keeps_layer(*id))
+            .partition(|(_, id)| is_final(*id));
         Ok(Garbage {
             bucket: bucket.clone(),
-            object_keys: (self.segments.into_iter())
-                .filter(|(_, id)| is_final(*id) && !reachability.keeps_layer(*id))
-                .map(|(key, _)| key)
+            object_keys: (final_segments.into_iter().map(|(key, _)| key))
                 .chain(key_archives)
                 .collect(),
+            has_retained_archives,
+            has_unpublished_layers: !unpublished_segments.is_empty(),
             log_ranges: reachability.list_released_ranges(),
             floor_epoch: manifest.state.position.epoch,
             epoch_ends: manifest.state.history,
@@ -210,23 +217,48 @@ pub(crate) async fn release_objects(
     Ok((garbage.await?, manifest))
 }
 
-/// Expires the restore points and pins of a tenant that has no owner to do so, and returns the
-/// number of deleted objects. It is also safe while the tenant has one.
-pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, StorageError> {
+/// The result of `collect_closed_tenant`.
+#[derive(Debug)]
+pub struct CollectionReport {
+    pub deleted_count: usize,
+    pub manifest: Manifest,
+    /// The revision of `manifest`, if no object is left that a later collection of it would delete.
+    pub clean_revision: Option<u64>,
+    /// Whether layers remain that only an owner, or the release of the tenant, can prove abandoned.
+    pub has_unpublished_layers: bool,
+}
+
+/// Expires the restore points and pins of a tenant that has no owner to do so, and deletes what is
+/// unreachable. It is also safe while the tenant has one.
+///
+/// `clean_revision` is that of an earlier report. It saves the listings while nothing changes.
+pub async fn collect_closed_tenant(
+    bucket: &TenantBucket,
+    clean_revision: Option<u64>,
+) -> Result<CollectionReport, StorageError> {
     let previous = bucket.read_existing_manifest(Priority::Maintenance).await?;
+    let report_unchanged = |manifest| CollectionReport {
+        deleted_count: 0,
+        manifest,
+        clean_revision,
+        has_unpublished_layers: false,
+    };
     if previous.lifecycle != TenantLifecycle::Active {
-        return bucket.request_sweep().await.map(|()| 0);
+        bucket.request_sweep().await?;
+        return Ok(report_unchanged(previous));
     }
-    if previous.restore_points.is_empty()
+    let is_clean = clean_revision == Some(previous.revision);
+    if is_clean
+        && previous.restore_points.is_empty()
         && previous.pins.is_empty()
         && !needs_later_sweep(&previous)
     {
-        return Ok(0);
+        return Ok(report_unchanged(previous));
     }
     let expiry = Expiry::read(&bucket.store).await?;
     let released_pins = find_released_pins(bucket, &previous.pins).await;
-    if released_pins.is_empty() && !expiry.would_change(&previous) {
-        return Ok(0);
+    if is_clean && released_pins.is_empty() && !expiry.would_change(&previous) {
+        return Ok(report_unchanged(previous));
     }
     let inventory = Inventory::take(bucket, released_pins).await?;
     // An owner's jobs outlive its epochs. It may yet publish any layer that no manifest has
@@ -236,14 +268,33 @@ pub async fn collect_closed_tenant(bucket: &TenantBucket) -> Result<usize, Stora
         (previous.layers.iter())
             .any(|layer| (layer.first_txid..layer.id.last_txid).contains(&id.last_txid))
     };
+    // No owner outlives an epoch that has none. The collection fences the earlier ones, as a successor does.
+    let fence_epoch = match previous.state.ownership {
+        None => previous.state.position.epoch,
+        Some(_) => previous.state.first_epoch,
+    };
     let is_final = |_: &Manifest, id: LayerId| {
         published.keeps_layer(id)
-            || id.epoch < previous.state.first_epoch
+            || id.epoch < fence_epoch
             || (id.epoch < previous.writer_epoch && is_misaligned(id))
     };
-    let expire = |manifest: &mut Manifest| expiry.apply(manifest);
-    let (garbage, _) = release_objects(bucket, inventory, expire, is_final).await?;
-    garbage.delete().await
+    let expire = |manifest: &mut Manifest| {
+        expiry.apply(manifest);
+        manifest.writer_epoch = manifest.writer_epoch.max(fence_epoch);
+        (manifest.pending_restore).take_if(|pending| pending.epoch < fence_epoch);
+    };
+    let (garbage, manifest) = release_objects(bucket, inventory, expire, is_final).await?;
+    let has_unpublished_layers = garbage.has_unpublished_layers;
+    // Another change of the manifest may have released objects that the listing lacks.
+    let is_clean = !has_unpublished_layers
+        && !garbage.has_retained_archives
+        && manifest.revision == previous.revision + 1;
+    Ok(CollectionReport {
+        deleted_count: garbage.delete().await?,
+        clean_revision: is_clean.then_some(manifest.revision),
+        manifest,
+        has_unpublished_layers,
+    })
 }
 
 impl TenantBucket {
@@ -269,11 +320,10 @@ impl TenantBucket {
 }
 
 impl Compactor {
-    /// Returns whether a collection would release a restore point or may release a pin.
-    pub fn has_expired_references(&self, settings: &ClusterSettings) -> bool {
+    /// Returns whether a collection would release a restore point or a deleted tenant.
+    pub fn has_expired_states(&self, settings: &ClusterSettings) -> bool {
         let manifest = self.log.lock_head().manifest.clone();
-        !manifest.pins.is_empty()
-            || Expiry::new(settings, &self.log.bucket.store).would_change(&manifest)
+        Expiry::new(settings, &self.log.bucket.store).would_change(&manifest)
     }
 
     /// Expires restore points by the retention in the bucket, and returns what is unreachable then.

@@ -205,6 +205,31 @@ fn find_reusable_layer(input: &LayerStack) -> Option<&Arc<Layer>> {
     }
 }
 
+impl TenantBucket {
+    /// Returns how long ago the snapshot of `manifest` was stored, if change files follow it.
+    pub async fn read_snapshot_age(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Option<Duration>, StorageError> {
+        let store = &self.store;
+        let [snapshot, _, ..] = &manifest.layers[..] else {
+            return Ok(None);
+        };
+        let origin = snapshot.origin.as_ref().unwrap_or(&self.tenant);
+        let origin = TenantBucket::new(store, origin);
+        let (prefix, key) = (
+            origin.format_key("layers/"),
+            origin.format_segment_key(snapshot.id, 0),
+        );
+        let mut pages = store.list_pages(&prefix, key.strip_suffix('0'), Priority::Maintenance);
+        let entry = (pages.try_next().await?.into_iter().flatten()).find(|entry| entry.key == key);
+        let compute_age_ms = |entry: ListEntry| {
+            (store.get_unix_time_ms()).saturating_sub(to_unix_time_ms(entry.modified))
+        };
+        Ok(entry.map(compute_age_ms).map(Duration::from_millis))
+    }
+}
+
 impl Compactor {
     pub fn new(
         log: Arc<Log>,
@@ -236,29 +261,6 @@ impl Compactor {
 
     pub fn is_idle(&self) -> bool {
         self.running_jobs.lock().is_empty()
-    }
-
-    /// Returns how long ago the snapshot was stored, if change files follow it.
-    pub async fn read_snapshot_age(&self) -> Result<Option<Duration>, StorageError> {
-        let (store, manifest) = (
-            &self.log.bucket.store,
-            self.log.lock_head().manifest.clone(),
-        );
-        let [snapshot, _, ..] = &manifest.layers[..] else {
-            return Ok(None);
-        };
-        let origin = snapshot.origin.as_ref().unwrap_or(&self.log.bucket.tenant);
-        let origin = TenantBucket::new(store, origin);
-        let (prefix, key) = (
-            origin.format_key("layers/"),
-            origin.format_segment_key(snapshot.id, 0),
-        );
-        let mut pages = store.list_pages(&prefix, key.strip_suffix('0'), Priority::Maintenance);
-        let entry = (pages.try_next().await?.into_iter().flatten()).find(|entry| entry.key == key);
-        let compute_age_ms = |entry: ListEntry| {
-            (store.get_unix_time_ms()).saturating_sub(to_unix_time_ms(entry.modified))
-        };
-        Ok(entry.map(compute_age_ms).map(Duration::from_millis))
     }
 
     /// Claims the input of a job. Returns `None` when there is nothing to do, or when running jobs hold it.

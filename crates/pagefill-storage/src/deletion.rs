@@ -30,7 +30,7 @@ pub(crate) async fn unregister_tenant(
     tombstone: &Manifest,
 ) -> Result<(), StorageError> {
     let mut keys = bucket.list_ended_entry_keys(tombstone).await?;
-    keys.extend(bucket.list_expired_key_archives().await?);
+    keys.extend(bucket.list_expired_key_archives().await?.0);
     keys.extend(["boot", CHECKPOINT_NAME].map(|name| bucket.format_key(name)));
     Ok(bucket.store.delete(&keys, Priority::Commit).await?)
 }

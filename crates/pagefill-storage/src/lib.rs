@@ -42,7 +42,7 @@ mod writeback;
 
 pub use activation_fence::{TenantPage, list_existing_tenants, list_tenant_page};
 pub use bucket::{TenantBucket, list_deleted_tenants, read_object};
-pub use collection::{Garbage, collect_closed_tenant};
+pub use collection::{CollectionReport, Garbage, collect_closed_tenant};
 pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, check_not_copy, end_copy};
 pub use creation::{

@@ -158,6 +158,11 @@ impl Volume {
         Presence::read(directory).map_or(0, |presence| presence.pages.len())
     }
 
+    /// Returns the state of the pages that an earlier run left in `directory`, without opening it.
+    pub fn read_stored_mark(directory: &std::path::Path) -> Option<pagefill_format::HistoryMark> {
+        Presence::read(directory).map(|presence| presence.mark)
+    }
+
     pub fn count_present_pages(&self) -> u64 {
         self.state.read().present.len()
     }

@@ -12,8 +12,8 @@ from harness import BugFound, Case, Cluster, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 
 CASES = [
-    Case(bug=360, expected_failure="."),
-    Case(bug=360, flags="--long", excluded="it takes 11 minutes", expected_failure="."),
+    Case(bug=360),
+    Case(bug=360, flags="--long", excluded="it takes 11 minutes"),
 ]
 
 TENANTS = [f"app{index}" for index in range(30)]

@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.http import build_pipeline, send_http
 
-CASES = [Case(bug=386, expected_failure="."), Case(bug=386, flags="--schema-change", expected_failure=".")]
+CASES = [Case(bug=386), Case(bug=386, flags="--schema-change")]
 RESOURCES = Resources(seconds=80, cores=1.5)
 STATEMENT_SECONDS, CLIENT_TIMEOUT, CALIBRATION_ROW_COUNT = 6, 70, 3_000_000
 

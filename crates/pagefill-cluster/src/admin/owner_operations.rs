@@ -101,6 +101,7 @@ impl OwnerOperations {
             Ok(found) => found,
             Err(reply) => return Ok(*reply),
         };
+        let _activity = replica.keep_active();
         if let Some(retry) = &attempt.retry {
             replica.find_idempotency_record(attempt.request_id, retry)?;
         }

@@ -79,6 +79,7 @@ impl OwnerOperations {
             Ok(found) => found,
             Err(reply) => return Ok(*reply),
         };
+        let _activity = replica.keep_active();
         if let Some(retry) = &attempt.retry
             && let Some(txid) = replica.find_restore(request_id, retry)?
         {

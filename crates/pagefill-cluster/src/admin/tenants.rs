@@ -1,26 +1,34 @@
 //! An operator's commands for a tenant, on the calling side.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use derive_new::new;
+use futures::future::join_all;
 use pagefill_format::{Epoch, TenantName, Txid};
 use pagefill_storage::{
     PinBatches, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
     create_empty_tenant, finish_deletion, list_restore_points, purge_deleted_tenants,
     undelete_tenant,
 };
+use tokio::time::timeout;
 
 use crate::{
     error::{ErrorKind, RequestError},
     membership::registry::Registry,
-    message::{Attempt, Operation, Reply, TenantRequest, status::Restoration},
+    message::{Attempt, Operation, Reply, TenantRequest, status::Restoration, wire::Message},
     peers::Peers,
     process::Process,
     routing::Router,
 };
+
+/// A purge waits no longer for a server to delete its files. Its periodic check deletes them then.
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(new)]
 #[new(visibility = "pub(crate)")]
@@ -105,6 +113,13 @@ impl TenantCommands {
 
     pub async fn purge_tenant(self: &Arc<Self>, tenant: &TenantName) -> Result<(), RequestError> {
         let result = purge_deleted_tenants(&TenantBucket::new(&self.process.store, tenant)).await;
+        if result.is_ok() {
+            // Any earlier member of a group of the name may have files.
+            let members = self.registry.get_members();
+            let erase =
+                |server| (self.peers).send_live(server, Message::EraseFiles(tenant.clone()));
+            _ = timeout(ERASURE_TIMEOUT, join_all(members.iter().map(erase))).await;
+        }
         let result = result.map(|purge| drop(self.process.spawn(purge.delete_late_layers())));
         result.map_err(|error| match error {
             StorageError::DeletedTenantNotFound { .. } => error.into(),

@@ -5,9 +5,11 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::TenantName;
-use pagefill_storage::run_blocking;
-use pagefill_volume::BackgroundLimits;
+use futures::{StreamExt, stream};
+use pagefill_format::{Epoch, TenantLifecycle, TenantName};
+use pagefill_storage::{Log, StorageError, TenantBucket, run_blocking};
+use pagefill_store::Priority;
+use pagefill_volume::{BackgroundLimits, Volume};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::balancing::Balancer;
@@ -15,6 +17,7 @@ use crate::balancing::Balancer;
 /// Also how long the files of an earlier run wait to be used again, unless a fill needs their space.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MANIFEST_READ_CONCURRENCY: usize = 8;
 
 impl Balancer {
     fn lacks_fill_space(&self) -> bool {
@@ -23,37 +26,90 @@ impl Balancer {
             && missing_bytes > BackgroundLimits::measure_fill_space(&self.process.options.data_dir)
     }
 
+    /// Returns the tenants that have a directory on this server.
+    async fn list_tenant_directories(&self) -> Vec<TenantName> {
+        let path = self.process.get_tenants_directory();
+        let list_names = move || {
+            let names = std::fs::read_dir(path)?.map(|entry| entry.map(|entry| entry.file_name()));
+            names.collect::<std::io::Result<Vec<_>>>()
+        };
+        let names = (run_blocking(list_names).await)
+            .inspect_err(|error| tracing::warn!(%error, "cannot list the tenant directories"));
+        (names.iter().flatten())
+            .filter_map(|name| name.to_str()?.parse().ok())
+            .collect()
+    }
+
+    /// Deletes the directory of `tenant`, unless a replica has it open.
+    async fn delete_unused_directory(&self, tenant: &TenantName) {
+        let directory_lock = self.replicas.lock_directory(tenant).await;
+        if self.replicas.find_replica(tenant).is_none() {
+            let path = self.process.get_tenant_directory(tenant);
+            let limits = &self.replication.background_limits;
+            let finished = limits.delete_unused_directory(&path).await;
+            drop(directory_lock);
+            // Further deletions on a stalled disk would each hold a thread.
+            finished.cancelled().await;
+        }
+    }
+
     /// The files of a closed tenant are deleted only if the fills need their space.
-    async fn delete_unused_directories(&self) -> std::io::Result<()> {
-        for entry in std::fs::read_dir(self.process.get_tenants_directory())? {
-            let Some(tenant) = entry?
-                .file_name()
-                .to_str()
-                .and_then(|name| name.parse::<TenantName>().ok())
-            else {
-                continue;
-            };
-            if (self.routes).is_former_member(&tenant, &self.process.identity)
-                && !self.lacks_fill_space()
+    async fn delete_unused_directories(&self) {
+        for tenant in self.list_tenant_directories().await {
+            if !(self.routes).is_former_member(&tenant, &self.process.identity)
+                || self.lacks_fill_space()
             {
-                continue;
-            }
-            let (directory_lock, path) = (
-                self.replicas.lock_directory(&tenant).await,
-                self.process.get_tenant_directory(&tenant),
-            );
-            if self.replicas.find_replica(&tenant).is_none() {
-                let finished = self
-                    .replication
-                    .background_limits
-                    .delete_unused_directory(&path)
-                    .await;
-                drop(directory_lock);
-                // Further deletions on a stalled disk would each hold a thread.
-                finished.cancelled().await;
+                self.delete_unused_directory(&tenant).await;
             }
         }
-        Ok(())
+    }
+
+    /// Returns whether the bucket proves that the directory of `tenant` holds no state of a live tenant.
+    async fn has_deleted_tenant_files(&self, tenant: &TenantName) -> Result<bool, StorageError> {
+        let path = self.process.get_tenant_directory(tenant);
+        let read_mark = move || path.exists().then(|| Volume::read_stored_mark(&path));
+        let Some(mark) = run_blocking(read_mark).await else {
+            return Ok(false);
+        };
+        let bucket = TenantBucket::new(&self.process.store, tenant);
+        let manifest = bucket.read_existing_manifest(Priority::Maintenance).await?;
+        if manifest.lifecycle != TenantLifecycle::Active {
+            return Ok(true);
+        }
+        // The files may belong to an earlier tenant of the name.
+        match mark {
+            _ if manifest.state.first_epoch == Epoch::ZERO => Ok(false),
+            None => Ok(true),
+            Some(mark) if manifest.state.descends_from(mark) => Ok(false),
+            Some(mark) => {
+                let log = Log::open_current(bucket, Priority::Maintenance).await?;
+                log.check_mark(mark)?;
+                Ok(!log.lock_head().state.descends_from(mark))
+            }
+        }
+    }
+
+    /// Deletes the directory of `tenant` if it holds the data of a deleted tenant. An open replica
+    /// deletes its own files.
+    pub async fn erase_deleted_tenant(&self, tenant: &TenantName) {
+        if self.replicas.find_replica(tenant).is_some() {
+            return;
+        }
+        match self.has_deleted_tenant_files(tenant).await {
+            Ok(true) => self.delete_unused_directory(tenant).await,
+            Ok(false) => {}
+            Err(error) => tracing::debug!(%tenant, %error, "cannot check a tenant directory"),
+        }
+    }
+
+    /// Erases the tenants that were deleted without a purge, or whose purge did not reach this server.
+    pub async fn run_erasure(self: Arc<Self>) {
+        loop {
+            let erase = async |tenant| self.erase_deleted_tenant(&tenant).await;
+            let tenants = stream::iter(self.list_tenant_directories().await);
+            (tenants.for_each_concurrent(MANIFEST_READ_CONCURRENCY, erase)).await;
+            sleep(CLEANUP_INTERVAL).await;
+        }
     }
 
     /// Frees the files that are kept in case their tenants return.
@@ -79,9 +135,7 @@ impl Balancer {
                 continue;
             }
             due_at = Instant::now() + CLEANUP_INTERVAL;
-            if let Err(error) = self.delete_unused_directories().await {
-                tracing::warn!(%error, "cannot list the tenant directories");
-            }
+            self.delete_unused_directories().await;
         }
     }
 
@@ -92,7 +146,7 @@ impl Balancer {
             sleep(interval).await;
             for replica in self.replicas.list_replicas() {
                 replica.remove_expired_requests();
-                if replica.request_count.load(Relaxed) > 0 {
+                if replica.has_running_operation() {
                     *replica.active_at.lock() = Instant::now();
                 }
                 let request_count = replica.request_count.swap(0, Relaxed);

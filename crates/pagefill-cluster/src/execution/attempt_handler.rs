@@ -134,6 +134,7 @@ impl Executor {
         let Some((replica, owner)) = self.replicas.find_owner(tenant) else {
             return Ok(redirect());
         };
+        let _activity = replica.keep_active();
         let Some(guard) = owner.begin_attempt(&attempt) else {
             return Ok(redirect());
         };

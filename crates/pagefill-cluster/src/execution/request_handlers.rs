@@ -71,6 +71,7 @@ impl Executor {
                 Some(replica) if !replica.is_deleted() => replica,
                 _ => Box::pin(self.open_for_read(tenant)).await?,
             };
+            let _activity = replica.keep_active();
             let _permits = self
                 .admission
                 .admit_pipeline(&replica, pipeline.requests.get_byte_count())

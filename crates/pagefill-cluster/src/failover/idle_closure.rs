@@ -3,10 +3,7 @@
 //! The owner ends its epoch with a seal that names no owner. It and its standby keep their files,
 //! and routers remember them, so the next request opens the tenant where its pages are.
 
-use std::{
-    cmp::Reverse,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{cmp::Reverse, sync::Arc};
 
 use derive_new::new;
 use futures::{StreamExt, stream};
@@ -17,7 +14,7 @@ use tokio::time::sleep;
 use crate::{
     error::RequestError,
     failover::handover::Handovers,
-    maintenance::compaction::Compactions,
+    maintenance::{collection::Collector, compaction::Compactions},
     message::Reply,
     process::Process,
     replication::{Replication, owner::Owner, replica::Replica, replica_table::ReplicaTable},
@@ -37,6 +34,7 @@ pub(crate) struct IdleClosure {
     router: Arc<Router>,
     replication: Arc<Replication>,
     compactions: Arc<Compactions>,
+    collector: Arc<Collector>,
     handovers: Arc<Handovers>,
 }
 
@@ -44,8 +42,8 @@ impl IdleClosure {
     /// Returns whether neither a client nor background work has a use for the tenant.
     fn is_idle(&self, replica: &Replica, owner: &Owner) -> bool {
         let (streams, status) = (&owner.get_sessions().streams, replica.driver.get_status());
-        replica.request_count.load(Relaxed) == 0
-            && replica.active_at.lock().elapsed() >= self.process.options.tenant_idle_timeout
+        let last_txid = owner.commits.lock().last_txid;
+        replica.active_at.lock().elapsed() >= self.process.options.tenant_idle_timeout
             && !replica.has_running_operation()
             && streams.is_empty()
             && !streams.has_open_transaction()
@@ -53,6 +51,8 @@ impl IdleClosure {
             // A write may be waiting for that, and the next owner would begin the wait again.
             && status.is_predecessor_fenced
             && status.unstored_count == 0
+            // A large commit has no entry during its upload, which can outlast its request.
+            && last_txid <= *owner.durable_txid.borrow()
             && owner.compactor.is_idle()
             && !owner.standby_feed.is_move_planned()
             && replica.volume.count_missing_pages() == 0
@@ -62,10 +62,12 @@ impl IdleClosure {
     async fn close_tenant(
         &self,
         replica: &Arc<Replica>,
-        owner: &Owner,
+        owner: &Arc<Owner>,
     ) -> Result<(), RequestError> {
         // Sweeps take time, and the closure must not delay a request that has come since.
-        if !self.is_idle(replica, owner) {
+        if !self.is_idle(replica, owner)
+            || self.compactions.start_due_snapshot(owner, replica).await
+        {
             return Ok(());
         }
         let _permit = self.process.repair_budget.admit_background_work().await;
@@ -92,6 +94,7 @@ impl IdleClosure {
             .compactions
             .compact(owner, replica, CompactionGoal::Tail))
         .await;
+        self.collector.spawn_due_collection(owner, replica);
         self.replication.close_released_replica(replica).await;
         result
     }

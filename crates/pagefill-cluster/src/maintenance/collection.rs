@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display, future::ready, sync::Arc, time::D
 
 use derive_new::new;
 use futures::{StreamExt, stream};
-use pagefill_format::TenantName;
+use pagefill_format::{LayerId, TenantName};
 use pagefill_runtime::{RetryPolicy, add_jitter};
 use pagefill_storage::{
     StorageError, TenantBucket, collect_closed_tenant, finish_deletion, list_deleted_tenants,
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     error::RequestError,
+    maintenance::compaction::has_unsnapshotted_writes,
     membership::{registry::Registry, settings::Settings},
     placement::rank_members,
     process::Process,
@@ -40,6 +41,14 @@ impl Owner {
     pub async fn collect_garbage(&self) -> Result<usize, StorageError> {
         self.compactor.find_garbage().await?.delete().await
     }
+}
+
+/// What the earlier collections of a closed tenant have found. It saves listings of the bucket.
+#[derive(Default)]
+struct ClosedTenantState {
+    clean_revision: Option<u64>,
+    /// The snapshot, and the time at which it is `snapshot_interval` old.
+    snapshot_due_at: Option<(LayerId, Instant)>,
 }
 
 #[derive(new)]
@@ -103,32 +112,71 @@ impl Collector {
 
     /// Collects for the tenants that no server has opened, such as the source of many forks.
     pub async fn run_closed_tenant_collection(self: Arc<Self>) {
+        let mut states = BTreeMap::<TenantName, ClosedTenantState>::new();
         loop {
             // Every server lists every tenant, so a short retention does not shorten this interval.
             sleep(add_jitter(MAX_COLLECTION_INTERVAL)).await;
-            for tenant in
-                self.select_own_tenants(list_registered_tenants(&self.process.store).await)
-            {
-                let owner =
-                    (self.routes.get_route(&tenant)).and_then(|route| route.get_owner().cloned());
-                if owner.is_none_or(|owner| !self.registry.get_members().contains(&owner))
-                    && let Err(error) = self.collect_without_owner(&tenant).await
-                {
-                    report_failure(&tenant, &error);
+            let tenants =
+                self.select_own_tenants(list_registered_tenants(&self.process.store).await);
+            let collections = tenants.into_iter().map(|tenant| {
+                let (collector, mut state) = (&self, states.remove(&tenant).unwrap_or_default());
+                async move {
+                    let route = collector.routes.get_route(&tenant);
+                    let owner = route.as_ref().and_then(|route| route.get_owner());
+                    if owner.is_none_or(|owner| !collector.registry.get_members().contains(owner))
+                        && let Err(error) =
+                            collector.collect_without_owner(&tenant, &mut state).await
+                    {
+                        report_failure(&tenant, &error);
+                    }
+                    (tenant, state)
                 }
-            }
+            });
+            let results = stream::iter(collections).buffer_unordered(SWEEP_CONCURRENCY);
+            states = results.collect().await;
         }
     }
 
-    /// Also requests an owner if the last one has died with commits that it had not compacted.
-    async fn collect_without_owner(&self, tenant: &TenantName) -> Result<(), RequestError> {
+    /// Also requests an owner for what only an owner can do: a snapshot that is due, and the work
+    /// that the last one has left when it died.
+    async fn collect_without_owner(
+        &self,
+        tenant: &TenantName,
+        state: &mut ClosedTenantState,
+    ) -> Result<(), RequestError> {
         let bucket = TenantBucket::new(&self.process.store, tenant);
-        collect_closed_tenant(&bucket).await?;
+        let report = collect_closed_tenant(&bucket, state.clean_revision).await?;
+        state.clean_revision = report.clean_revision;
+        let manifest = &report.manifest;
+        let snapshot_id = has_unsnapshotted_writes(manifest).then(|| manifest.layers[0].id);
+        (state.snapshot_due_at).take_if(|(id, _)| Some(*id) != snapshot_id);
+        if let (Some(id), None) = (snapshot_id, state.snapshot_due_at)
+            && let Some(age) = bucket.read_snapshot_age(manifest).await?
+        {
+            let delay = self.process.options.snapshot_interval.saturating_sub(age);
+            state.snapshot_due_at = Instant::now().checked_add(delay).map(|time| (id, time));
+        }
         let has_retention = self.settings.get_current().retention_ms.is_some();
-        if has_retention && bucket.has_abandoned_commits(ABANDONED_TAIL_AGE).await? {
+        if report.has_unpublished_layers
+            || (state.snapshot_due_at).is_some_and(|(_, due_at)| due_at <= Instant::now())
+            || (has_retention && bucket.has_abandoned_commits(ABANDONED_TAIL_AGE).await?)
+        {
             self.router.request_owner(tenant, None, false).await?;
         }
         Ok(())
+    }
+
+    /// Collects for a tenant that `owner` has just released, if a state has expired. A tenant that
+    /// is used in bursts may be open at every hourly collection, and never long enough for its owner's.
+    pub fn spawn_due_collection(&self, owner: &Owner, replica: &Replica) {
+        if (owner.compactor).has_expired_states(&self.settings.get_current()) {
+            let bucket = replica.log.bucket.clone();
+            self.process.spawn(async move {
+                if let Err(error) = collect_closed_tenant(&bucket, None).await {
+                    report_failure(&bucket.tenant, &error);
+                }
+            });
+        }
     }
 
     /// Finishes deletions whose server died, whose retention has ended or whose layers a fork was using.
@@ -169,15 +217,26 @@ impl Collector {
         let mut collected_revision = 0;
         loop {
             self.wait_for_collection(MAX_COLLECTION_INTERVAL).await;
-            let revision = replica.log.lock_head().manifest.revision;
-            let settings = self.settings.get_current();
-            if revision > collected_revision || owner.compactor.has_expired_references(&settings) {
-                match owner.collect_garbage().await {
-                    // The collection's own change of the manifest is one revision.
-                    Ok(_) => collected_revision = revision + 1,
-                    Err(error) => report_failure(&replica.tenant, &error),
-                }
+            let manifest = replica.log.lock_head().manifest.clone();
+            if manifest.revision <= collected_revision
+                && manifest.pins.is_empty()
+                && !(owner.compactor).has_expired_states(&self.settings.get_current())
+            {
+                continue;
             }
+            let collect = async {
+                let garbage = owner.compactor.find_garbage().await?;
+                let is_clean = !garbage.has_retained_archives;
+                garbage.delete().await.map(|_| is_clean)
+            };
+            let result =
+                (collect.await).inspect_err(|error| report_failure(&replica.tenant, error));
+            // The collection's own change of the manifest is one revision.
+            collected_revision = if matches!(result, Ok(true)) {
+                manifest.revision + 1
+            } else {
+                0
+            };
         }
     }
 }

@@ -1,8 +1,15 @@
 //! Schedules an owner's compactions and snapshots.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use derive_new::new;
+use pagefill_format::Manifest;
 use pagefill_runtime::add_jitter;
 use pagefill_storage::{CompactionGoal, CompactionJob, StorageError};
 use pagefill_store::Priority;
@@ -46,6 +53,17 @@ impl DeferredMerge {
     fn is_recent(&self) -> bool {
         self.deferred_at.elapsed() < DEFERRED_MERGE_LIFETIME
     }
+}
+
+/// Whether a closure has started a snapshot. One that fails does not keep the tenant open.
+#[derive(Default)]
+struct ClosureSnapshot(AtomicBool);
+
+/// Returns whether an owner has stored a change file since the snapshot. Those that a tenant was
+/// created with do not count, so that a fork without writes keeps sharing the layers of its source.
+pub(crate) fn has_unsnapshotted_writes(manifest: &Manifest) -> bool {
+    matches!(&manifest.layers[..], [_, .., last]
+        if last.origin.is_none() && last.id.epoch > manifest.state.first_epoch)
 }
 
 /// Bounds the merges of this server.
@@ -187,6 +205,37 @@ impl Compactions {
         (owner.compactor).plan(CompactionGoal::DueLayersWithin { max_scratch_bytes })
     }
 
+    /// Starts the periodic snapshot of a tenant that is about to close, if it is due. Returns whether it did.
+    pub async fn start_due_snapshot(
+        self: &Arc<Self>,
+        owner: &Arc<Owner>,
+        replica: &Arc<Replica>,
+    ) -> bool {
+        let ClosureSnapshot(has_started) = owner.extensions.get();
+        let manifest = replica.log.lock_head().manifest.clone();
+        if has_started.load(Relaxed) || !has_unsnapshotted_writes(&manifest) {
+            return false;
+        }
+        let age = replica.log.bucket.read_snapshot_age(&manifest).await;
+        let is_due = age.is_ok_and(|age| age >= Some(self.process.options.snapshot_interval));
+        let plan_snapshot = || self.plan_job(owner, replica, CompactionGoal::Snapshot);
+        let Some(job) = is_due.then(plan_snapshot).flatten() else {
+            return false;
+        };
+        has_started.store(true, Relaxed);
+        self.spawn_job(owner, replica, job);
+        true
+    }
+
+    fn spawn_job(self: &Arc<Self>, owner: &Arc<Owner>, replica: &Arc<Replica>, job: CompactionJob) {
+        let (task_owner, compactions, replica) = (owner.clone(), self.clone(), replica.clone());
+        owner.spawn(async move {
+            _ = compactions
+                .run_compaction_job(&task_owner, &replica, job)
+                .await
+        });
+    }
+
     /// The interval counts from the snapshot's time in the bucket, so no change of owner restarts it.
     pub async fn run_periodic_snapshots(&self, owner: &Owner, replica: &Replica) {
         let interval = self.process.options.snapshot_interval;
@@ -194,7 +243,8 @@ impl Compactions {
         loop {
             // Jitter spreads the snapshots of the tenants of a lost rack.
             sleep(add_jitter(retry_delay)).await;
-            let Ok(Some(age)) = owner.compactor.read_snapshot_age().await else {
+            let manifest = replica.log.lock_head().manifest.clone();
+            let Ok(Some(age)) = replica.log.bucket.read_snapshot_age(&manifest).await else {
                 continue;
             };
             if age < interval {
@@ -239,13 +289,7 @@ impl Compactions {
                 last_commit = (replica.log.get_position(), Instant::now());
             }
             if let Some(job) = self.plan_due_layers(owner, replica) {
-                let (task_owner, compactions, replica) =
-                    (owner.clone(), self.clone(), replica.clone());
-                owner.spawn(async move {
-                    _ = compactions
-                        .run_compaction_job(&task_owner, &replica, job)
-                        .await
-                });
+                self.spawn_job(owner, replica, job);
             }
 
             let is_idle = last_commit.1.elapsed() > IDLE_TAIL_TIMEOUT;

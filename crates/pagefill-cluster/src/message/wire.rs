@@ -59,6 +59,8 @@ pub(crate) enum Message {
     ReportStatements(TenantName),
     /// The sender is about to change the manifest, and may fail before its `RefreshManifest`.
     WatchManifest(TenantName),
+    /// The deleted tenants of this name were purged, and the receiver may still have their files.
+    EraseFiles(TenantName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

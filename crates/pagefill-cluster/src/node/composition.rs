@@ -97,7 +97,7 @@ impl Node {
             let store_access = create!(StoreAccess: process, registry, peers, selector);
             let handovers = create!(Handovers: process, peers, replicas, routes, store_access);
             let idle_closure = create!(IdleClosure:
-                process, replicas, router, replication, compactions, handovers);
+                process, replicas, router, replication, compactions, collector, handovers);
             let takeovers = create!(Takeovers:
                 process, registry, peers, routes, router, replication, selector, balancer,
                 store_access);
@@ -184,6 +184,7 @@ impl Node {
         process.spawn(self.balancer.clone().run_replica_sweeps());
         process.spawn(self.balancer.clone().run_rebalancing());
         process.spawn(self.balancer.clone().run_cleanup());
+        process.spawn(self.balancer.clone().run_erasure());
         process.spawn(self.collector.clone().run_sweeps());
         process.spawn(self.collector.clone().run_closed_tenant_collection());
         process.spawn(self.settings.clone().run_settings_refresh());

@@ -235,6 +235,10 @@ impl Node {
                 self.owner_operations.watch_manifest(tenant);
                 Response::Done
             }
+            Message::EraseFiles(tenant) => {
+                self.balancer.erase_deleted_tenant(&tenant).await;
+                Response::Done
+            }
             Message::ReportUsage(tenant) => (self.usage.report_usage(tenant.as_ref()).await)
                 .map_or_else(Response::from_error, Response::TenantSizes),
             Message::ReportStatements(tenant) => self.usage.report_statements(&tenant),

@@ -238,7 +238,8 @@ impl Follower {
             let (is_owner_needed, is_unused) = {
                 let mut follower = replica.follower.lock();
                 let is_idle = follower.last_use.elapsed() > IDLE_REPLICA_TIMEOUT
-                    && !follower.may_regain_ownership();
+                    && !follower.may_regain_ownership()
+                    && !replica.has_running_operation();
                 (
                     std::mem::take(&mut follower.is_owner_needed),
                     is_idle && !is_standby && route.get_owner() != Some(&self.process.identity),

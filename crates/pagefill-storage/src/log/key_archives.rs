@@ -51,11 +51,15 @@ impl TenantBucket {
             > OPAQUE_KEY_RETENTION_MS
     }
 
-    /// Returns the object keys of the archives that have expired.
-    pub(crate) async fn list_expired_key_archives(&self) -> Result<Vec<String>, StorageError> {
+    /// Returns the object keys of the archives that have expired, and whether any other exists.
+    pub(crate) async fn list_expired_key_archives(
+        &self,
+    ) -> Result<(Vec<String>, bool), StorageError> {
         let archives = self.list_key_archives(Priority::Maintenance).await?;
-        let expired = (archives.into_iter()).filter(|archive| self.has_expired(archive));
-        Ok(expired.map(|archive| archive.object_key).collect())
+        let (expired, retained): (Vec<_>, Vec<_>) =
+            (archives.into_iter()).partition(|archive| self.has_expired(archive));
+        let object_keys = expired.into_iter().map(|archive| archive.object_key);
+        Ok((object_keys.collect(), !retained.is_empty()))
     }
 
     /// Removes the responses, which hold rows, from the archives of the tenants that `manifest`

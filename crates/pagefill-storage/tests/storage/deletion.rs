@@ -6,7 +6,7 @@ use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
-use pagefill_format::{LogRecord, Manifest, Txid, envelope::Envelope};
+use pagefill_format::{LogRecord, Manifest, Seal, Successor, Txid, envelope::Envelope};
 use pagefill_storage::{
     CompactionGoal, RestoreTarget::Latest, StorageError, TenantBucket, collect_closed_tenant,
     create_empty_tenant, fork_tenant, list_all_names, list_deleted_tenants,
@@ -311,11 +311,17 @@ async fn tenant_without_an_owner_loses_its_expired_restore_points_and_pins() {
     source.commit_small_writes(3).await;
     source.rewrite_backup().await;
     let bucket = &source.log.bucket;
-    assert_eq!(collect_closed_tenant(bucket).await.unwrap(), 0);
+    assert_eq!(
+        collect_closed_tenant(bucket, None)
+            .await
+            .unwrap()
+            .deleted_count,
+        0
+    );
 
     sleep(2 * DAY).await;
     sweep_all(&source.store).await;
-    collect_closed_tenant(bucket).await.unwrap();
+    collect_closed_tenant(bucket, None).await.unwrap();
     assert_eq!(source.list_keys("layers/").await.len(), 1);
     assert_eq!(source.list_keys("log/").await.len(), 1);
     source.check_backup().await;
@@ -342,9 +348,55 @@ async fn collection_by_another_server_spares_a_job_that_outlives_its_epoch() {
     next.commit_small_writes(1).await;
     next.compact(CompactionGoal::DueTail).await;
     owner.compactor.set_epoch(next.position.epoch);
-    collect_closed_tenant(&owner.log.bucket).await.unwrap();
+    collect_closed_tenant(&owner.log.bucket, None)
+        .await
+        .unwrap();
     job.await.unwrap();
     next.verify().await.unwrap();
+}
+
+impl Owner {
+    /// Ends the epoch without a successor and compacts the tail, as an idle closure does.
+    pub async fn release(&self) {
+        let seal = Seal::new(Successor::Released);
+        assert!(self.log.seal(self.position.epoch, seal, 1).await.unwrap());
+        self.compact(CompactionGoal::Tail).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_tenant_loses_the_layers_that_its_last_owner_replaced() {
+    let mut owner = Owner::create(DAY).await;
+    for _ in 0..3 {
+        owner.commit_small_writes(3).await;
+        owner.compact(CompactionGoal::Tail).await;
+        owner.compact(CompactionGoal::Snapshot).await;
+    }
+    sleep(2 * DAY).await;
+    let bucket = &owner.log.bucket;
+    let report = collect_closed_tenant(bucket, None).await.unwrap();
+    assert!(report.has_unpublished_layers && report.clean_revision.is_none());
+
+    owner.release().await;
+    let report = collect_closed_tenant(bucket, None).await.unwrap();
+    assert_eq!(owner.list_keys("layers/").await.len(), 1);
+    let repeat = collect_closed_tenant(bucket, report.clean_revision).await;
+    assert_eq!(repeat.unwrap().manifest, report.manifest);
+    owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_of_a_released_tenant_fences_the_jobs_of_its_last_owner() {
+    let mut owner = Owner::create(DAY).await;
+    owner.commit_small_writes(3).await;
+    owner.compact(CompactionGoal::Tail).await;
+    let job = owner.compactor.plan(CompactionGoal::Snapshot).unwrap();
+    owner.release().await;
+    collect_closed_tenant(&owner.log.bucket, None)
+        .await
+        .unwrap();
+    assert!(matches!(job.run().await, Err(StorageError::Superseded(_))));
+    owner.check_backup().await;
 }
 
 /// Returns the owner of a tenant whose oldest restore point is followed by a large commit that was
@@ -447,7 +499,9 @@ async fn listings_are_repaired_after_late_requests() {
         .put("tenants/deleted", Default::default(), PRIORITY)
         .await)
         .unwrap();
-    collect_closed_tenant(&deleted.log.bucket).await.unwrap();
+    collect_closed_tenant(&deleted.log.bucket, None)
+        .await
+        .unwrap();
     sweep_all(store).await;
     assert_eq!(list_registered_tenants(store).await.unwrap(), names[..1]);
     assert_eq!(deleted.list_keys("layers/").await.len(), 0);

@@ -452,7 +452,19 @@ async fn upgraded_bucket_loses_no_restore_point_to_its_first_server() {
     let store = load_bucket(&get_fixtures_directory().join("v2/bucket")).await;
     raise_retention(&store, Some(Duration::ZERO)).await.unwrap();
     let bucket = TenantBucket::new(&store, &parse_name("app"));
-    assert_eq!(collect_closed_tenant(&bucket).await.unwrap(), 0);
+    assert_eq!(
+        collect_closed_tenant(&bucket, None)
+            .await
+            .unwrap()
+            .deleted_count,
+        0
+    );
     tokio::time::sleep(DAY / 24).await;
-    assert!(collect_closed_tenant(&bucket).await.unwrap() > 0);
+    assert!(
+        collect_closed_tenant(&bucket, None)
+            .await
+            .unwrap()
+            .deleted_count
+            > 0
+    );
 }

@@ -98,7 +98,11 @@ async fn run_schedule(seed: u64, initial: Pages) {
                     check_outcome(owner, target, outcome);
                 }
             }
-            11..14 => _ = collect_closed_tenant(&owner.log.bucket).await.unwrap(),
+            11..14 => {
+                _ = collect_closed_tenant(&owner.log.bucket, None)
+                    .await
+                    .unwrap()
+            }
             14..40 => {
                 owner
                     .commit(&owner.get_pages().generate_any_write(), fastrand::u64(1..3))
@@ -125,6 +129,12 @@ async fn run_schedule(seed: u64, initial: Pages) {
             74..78 => garbage.push(owner.compactor.find_garbage().await.unwrap()),
             78..82 if !garbage.is_empty() => _ = garbage.swap_remove(0).delete().await.unwrap(),
             82..85 => {
+                if fastrand::bool() {
+                    owner.release().await;
+                    collect_closed_tenant(&owner.log.bucket, None)
+                        .await
+                        .unwrap();
+                }
                 let successor = owner.start_successor().await;
                 deposed.push(std::mem::replace(owner, successor));
             }
