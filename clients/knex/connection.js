@@ -42,6 +42,8 @@ class Connection {
    * @type {{ sql: string, state?: import("./script.js").ScriptState } | undefined}
    */
   #script;
+  /** Whether the running request can commit. */
+  #mayCommit = false;
   lastInsertRowid = 0n;
 
   /** @param {import("./index.js").PagefillConnectionConfig} config */
@@ -50,7 +52,7 @@ class Connection {
       throw new TypeError(`connection.url must be an http:// or https:// URL, not ${url}`);
     }
     const fetchRequest = (/** @type {Request} */ request) =>
-      fetchPipeline(request, [...this.#settings.values()], timeoutMs);
+      fetchPipeline(request, [...this.#settings.values()], timeoutMs, this.#mayCommit);
     this.#client = createClient({
       url: url.replace(/\/*$/, "/"),
       authToken,
@@ -210,6 +212,7 @@ class Connection {
         this.#transactionError,
       );
     }
+    this.#mayCommit = mayCommit;
     try {
       return await sendRequest(this.#transaction ?? this.#client);
     } catch (cause) {
@@ -217,6 +220,7 @@ class Connection {
       this.#transactionError = this.#transaction?.closed ? error : undefined;
       throw error;
     } finally {
+      this.#mayCommit = false;
       // It lasts for one transaction, whose stream now has it.
       if (this.#transaction || mayCommit) {
         this.#settings.delete("defer_foreign_keys");

@@ -17,6 +17,22 @@ class PagefillError extends Error {
 }
 
 /**
+ * @param {any} error
+ * @returns {any}
+ */
+function findRootCause(error) {
+  return error.cause instanceof Error ? findRootCause(error.cause) : error;
+}
+
+/**
+ * @param {unknown} error Of `fetch`.
+ * @returns {boolean} Whether no connection was made.
+ */
+function isUnsentRequest(error) {
+  return UNSENT_REQUEST_CODES.includes(findRootCause(error).code);
+}
+
+/**
  * Converts an error of @libsql/client. Only the server can deny that a request it received has run,
  * so any other error of a request that `mayCommit` has an unknown outcome.
  * @param {any} error
@@ -24,17 +40,14 @@ class PagefillError extends Error {
  * @returns {PagefillError}
  */
 function convertError(error, mayCommit) {
-  let cause = error;
-  while (cause.cause instanceof Error) {
-    cause = cause.cause;
-  }
+  const cause = findRootCause(error);
   const isServerError = cause.name === "ResponseError" && typeof cause.code === "string";
   if (isServerError && cause.code !== "OUTCOME_UNKNOWN") {
     return new PagefillError(cause.code, cause.message, error);
   }
-  const isUnknown = mayCommit && !UNSENT_REQUEST_CODES.includes(cause.code);
+  const isUnknown = mayCommit && !isUnsentRequest(error);
   const description = isServerError ? cause.message : `no valid response: ${cause.message}`;
   return new PagefillError(isUnknown ? "OUTCOME_UNKNOWN" : "UNAVAILABLE", description, error);
 }
 
-module.exports = { PagefillError, convertError };
+module.exports = { PagefillError, convertError, isUnsentRequest };

@@ -1,21 +1,63 @@
 // The `fetch` of @libsql/client, which adds what that lacks: a timeout, pragmas that precede a
-// transaction, and SQLite's extended error codes.
+// transaction, deadlines of writes, and SQLite's extended error codes.
+
+const { sendWrite } = require("./write.js");
 
 const MAX_QUOTED_BODY_LENGTH = 200;
-const SERVER_FAILURES = ["500 OUTCOME_UNKNOWN", "500 INTERNAL", "503 UNAVAILABLE"];
+/** HTTP decides these from a request's head or size, so a gateway has not forwarded the request. */
+const EARLY_REFUSAL_STATUSES = [401, 404, 405, 407, 411, 413, 414, 415, 421, 431];
+/** A gateway's error can have the same fields, although it has forwarded the request. */
+const SERVER_ERRORS = [
+  "400 INVALID_REQUEST",
+  "400 STREAM_EXPIRED",
+  "400 TRANSACTION_ABORTED",
+  "400 CLIENT_REFUSED",
+  "403 FORBIDDEN",
+  "408 REQUEST_TIMEOUT",
+  "409 NOT_APPLIED",
+  "429 OVERLOADED",
+  "500 OUTCOME_UNKNOWN",
+  "500 INTERNAL",
+  "503 UNAVAILABLE",
+];
 
 /**
- * A proxy's error can have the same fields, although it has forwarded the request.
- * @param {number} status
  * @param {string} body
- * @returns {boolean}
+ * @returns {string | undefined}
  */
-function isServerError(status, body) {
+function parseErrorCode(body) {
   try {
-    return SERVER_FAILURES.includes(`${status} ${JSON.parse(body).code}`);
+    return JSON.parse(body).code;
   } catch {
-    return false;
+    return undefined;
   }
+}
+
+/**
+ * @param {Request} request Has the headers of every request, such as the token.
+ * @returns {import("./write.js").Post}
+ */
+function createPost(request) {
+  return async (url, addedHeaders, body, timeoutMs) => {
+    const response = await fetch(url, {
+      method: request.method,
+      headers: { ...Object.fromEntries(request.headers), ...addedHeaders },
+      body,
+      redirect: "manual",
+      signal: AbortSignal.timeout(Math.max(1, Math.ceil(timeoutMs))),
+    });
+    const { status, headers } = response;
+    const text = await response.text();
+    const code = response.ok ? undefined : parseErrorCode(text);
+    if (
+      status >= 400 &&
+      !EARLY_REFUSAL_STATUSES.includes(status) &&
+      !SERVER_ERRORS.includes(`${status} ${code}`)
+    ) {
+      throw new Error(`HTTP status ${status}: ${text.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
+    }
+    return { status, headers, text, code };
+  };
 }
 
 /**
@@ -32,30 +74,25 @@ function useExtendedCode(_key, value) {
  * @param {Request} request A Hrana pipeline.
  * @param {string[]} pragmas Statements that run first if the pipeline opens a stream.
  * @param {number} timeoutMs
+ * @param {boolean} mayCommit
  * @returns {Promise<Response>}
  */
-async function fetchPipeline(request, pragmas, timeoutMs) {
+async function fetchPipeline(request, pragmas, timeoutMs, mayCommit) {
   let body = await request.text();
-  const pipeline = pragmas.length > 0 && JSON.parse(body);
+  const pipeline = (pragmas.length > 0 || mayCommit) && JSON.parse(body);
   // The server refuses a pragma that only other pragmas follow before its stream closes.
-  const prefix = pipeline && !pipeline.baton ? [...pragmas, "SELECT 1"] : [];
+  const prefix = pragmas.length > 0 && !pipeline.baton ? [...pragmas, "SELECT 1"] : [];
   if (prefix.length > 0) {
     pipeline.requests.unshift(...prefix.map((sql) => ({ type: "execute", stmt: { sql } })));
     body = JSON.stringify(pipeline);
   }
-  const response = await fetch(request.url, {
-    method: request.method,
-    headers: request.headers,
-    body,
-    redirect: "manual",
-    signal: AbortSignal.timeout(timeoutMs),
-  });
-  const text = await response.text();
-  if (response.status >= 500 && !isServerError(response.status, text)) {
-    throw new Error(`HTTP status ${response.status}: ${text.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
-  }
-  if (!response.ok || (prefix.length === 0 && !text.includes('"extended_code"'))) {
-    return new Response(text, response);
+  const [post, url] = [createPost(request), new URL(request.url)];
+  const isWholeStream = mayCommit && !pipeline.baton && pipeline.requests.at(-1).type === "close";
+  const { status, headers, text } = await (mayCommit
+    ? sendWrite(post, url, body, isWholeStream, timeoutMs)
+    : post(url, {}, body, timeoutMs));
+  if (status !== 200 || (prefix.length === 0 && !text.includes('"extended_code"'))) {
+    return new Response(text, { status, headers });
   }
   const result = JSON.parse(text, useExtendedCode);
   for (const { error } of result.results.splice(0, prefix.length)) {

@@ -10,6 +10,9 @@ from typing import Any
 
 from cluster import TIMEOUT_SECONDS
 
+HEADERS = ["pagefill-time", "pagefill-position", "pagefill-key-refused"]
+OBSOLETE_KEY_BODY = b'{"code": "OUTCOME_UNKNOWN", "message": "the key is obsolete"}'
+
 Response = tuple[int, bytes]
 # Takes a request's body and a function that sends one to the server. None closes the socket.
 Fault = Callable[[bytes, Callable[[bytes], Response]], Response | None]
@@ -42,17 +45,23 @@ class Handler(BaseHTTPRequestHandler):
                     continue
                 upstream.request("POST", self.path, body, headers)
                 response = upstream.getresponse()
+                self.response_headers = {
+                    name: value for name, value in response.getheaders() if name in HEADERS
+                }
                 return response.status, response.read()
         raise ConnectionRefusedError
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
-        if "/keyed/" in self.path and not self.server.forwards_keys:
-            self.send_response_only(404)
-            self.send_header("content-length", "0")
-            self.end_headers()
+        self.response_headers: dict[str, str] = {}
+        is_repeat = not self.headers.get("pagefill-attempt", "first").startswith("first")
+        if is_repeat and not self.server.forwards_repeats:
+            self.response_headers = {"pagefill-key-refused": "obsolete"}
+            self.send_body(500, OBSOLETE_KEY_BODY)
             return
-        self.server.request_bodies.append(body)
+        # Requests for the time and heartbeats are not recorded.
+        if body and not self.path.endswith("/heartbeat"):
+            self.server.request_bodies.append(body)
         text, fault = self.server.rule
         self.close_connection = True
         with suppress(OSError, http.client.HTTPException):
@@ -61,11 +70,16 @@ class Handler(BaseHTTPRequestHandler):
             else:
                 response = self.forward_request(body)
             if response is not None:
-                self.send_response_only(response[0])
-                self.send_header("content-length", str(len(response[1])))
-                self.end_headers()
-                self.wfile.write(response[1])
+                self.send_body(*response)
                 self.close_connection = False
+
+    def send_body(self, status: int, body: bytes) -> None:
+        self.send_response_only(status)
+        for name, value in self.response_headers.items():
+            self.send_header(name, value)
+        self.send_header("content-length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
 
     def setup(self) -> None:
         super().setup()
@@ -79,8 +93,8 @@ class FaultProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.upstream_addresses = upstream_addresses
         self.address = f"127.0.0.1:{self.server_address[1]}"
-        # Otherwise it has no endpoint for keyed requests, like `0fdca77`, so no driver hides a fault.
-        self.forwards_keys = False
+        # Otherwise it refuses each further copy of a key as obsolete, so no driver hides a fault.
+        self.forwards_repeats = False
         self.rule: tuple[str, Fault | None] = ("", None)
         self.request_bodies: list[bytes] = []
         self.socket_count = 0

@@ -312,7 +312,7 @@ class BackendTest(DjangoTestCase):
                 connection.close()
                 with (
                     self.fail_response(keyword),
-                    self.assertRaisesRegex(OperationalError, "no response"),
+                    self.assertRaisesRegex(OperationalError, "the key is obsolete"),
                     connection.schema_editor(),
                 ):
                     if keyword == "COMMIT":

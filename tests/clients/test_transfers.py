@@ -123,7 +123,7 @@ class Workload:
 
 class TransferTestCase(TenantTestCase):
     durability: str
-    # Whether the drivers have idempotency keys, and JavaScript programs a `pagefill proxy`.
+    # Whether JavaScript programs have a `pagefill proxy`.
     has_failover = False
 
     def wait_until(self, predicate: Callable[[], object]) -> None:
@@ -154,7 +154,7 @@ class TransferTestCase(TenantTestCase):
         for name, command in COMMANDS.items():
             addresses = addresses[1:] + addresses[:1]
             self.proxies[name] = self.enterContext(FaultProxy(*addresses))
-            self.proxies[name].forwards_keys = self.has_failover
+            self.proxies[name].forwards_repeats = True
             address = self.proxies[name].address
             if self.has_failover and command[0] == "node":
                 address = self.cluster.start_proxy(address)

@@ -8,6 +8,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+HEADERS = ["pagefill-time", "pagefill-position", "pagefill-key-refused"]
+OBSOLETE_KEY_BODY = b'{"code": "OUTCOME_UNKNOWN", "message": "the key is obsolete"}'
+
 
 class Fault(NamedTuple):
     # Whether the first request reaches the server.
@@ -25,14 +28,15 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
-        if "/keyed/" in self.path:
-            self.send_response_only(404)
-            self.send_header("content-length", "0")
-            self.end_headers()
+        if not self.headers.get("pagefill-attempt", "first").startswith("first"):
+            self.send_body(500, {"pagefill-key-refused": "obsolete"}, OBSOLETE_KEY_BODY)
             return
-        fault = None if self.server.spared_count > 0 else self.server.fault
-        self.server.spared_count -= 1
-        self.server.request_count += 1
+        fault, headers = None, {}
+        # Requests for the time and heartbeats are neither counted nor failed.
+        if body and not self.path.endswith("/heartbeat"):
+            fault = None if self.server.spared_count > 0 else self.server.fault
+            self.server.spared_count -= 1
+            self.server.request_count += 1
         if fault is not None:
             # A second copy would wait for the write lock of the first.
             self.server.fault = fault._replace(is_forwarded=False)
@@ -41,15 +45,21 @@ class Handler(BaseHTTPRequestHandler):
                 upstream.request("POST", self.path, body, dict(self.headers))
                 response = upstream.getresponse()
                 status, body = response.status, response.read()
+                headers = {name: value for name, value in response.getheaders() if name in HEADERS}
         if fault is not None and fault.status is not None:
-            status, body = fault.status, b"<html>gateway error</html>"
+            status, headers, body = fault.status, {}, b"<html>gateway error</html>"
         elif fault is not None:
             self.close_connection = True
             if fault.on_silence is not None:
                 fault.on_silence()
                 self.rfile.read(1)
             return
+        self.send_body(status, headers, body)
+
+    def send_body(self, status: int, headers: dict[str, str], body: bytes) -> None:
         self.send_response_only(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
         self.send_header("content-length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -58,7 +68,7 @@ class Handler(BaseHTTPRequestHandler):
 class FaultProxy(ThreadingHTTPServer):
     """Applies `fault` to every request while it is set.
 
-    Like `0fdca77`, it has no endpoint for keyed requests, so the driver cannot hide the fault.
+    It refuses each further copy of a key as obsolete, so the driver cannot hide the fault.
     """
 
     def __init__(self, tenant_url: str) -> None:

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::header::RETRY_AFTER;
 use hyper::{Response, StatusCode};
+use pagefill_hrana::keys::{KEY_REFUSED_HEADER, RESTART_BATON_HEADER, TIME_HEADER};
 use pagefill_hrana::{Col, DescribeParam, Error as WireError, RETRY_AFTER_HEADER, Value};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -16,9 +17,26 @@ use crate::Error;
 use crate::effects::Effects;
 use crate::request::{BatonInspector, Request, RequestKind};
 
-const RESTART_BATON_HEADER: &str = "x-pagefill-restart-baton";
-const KEY_REFUSED_HEADER: &str = "pagefill-key-refused";
 const MAX_QUOTED_BODY_BYTES: usize = 200;
+/// HTTP decides these statuses from a request's head or size, so a gateway has not forwarded the
+/// request. It can send any other, such as 403, 408 or 429, after it has.
+const EARLY_REFUSAL_STATUSES: [u16; 10] = [401, 404, 405, 407, 411, 413, 414, 415, 421, 431];
+/// The other client errors of a server. A gateway's error can have the same fields.
+const SERVER_REFUSALS: [(u16, &str); 11] = [
+    (400, "INVALID_REQUEST"),
+    (400, "STREAM_EXPIRED"),
+    (400, "TRANSACTION_ABORTED"),
+    (400, "CURSOR_FAILED"),
+    (400, "CLIENT_REFUSED"),
+    (400, "URL_MISSING_SLASH"),
+    (403, "FORBIDDEN"),
+    (408, "REQUEST_TIMEOUT"),
+    (409, "NOT_APPLIED"),
+    (422, "IDEMPOTENCY_KEY_REUSED"),
+    (429, "OVERLOADED"),
+];
+const UPGRADE_ADVICE: &str = "if the URL is correct, upgrade the servers and then each `pagefill proxy` \
+    before this client; servers older than release 0059abb1 must first be upgraded to that release";
 
 /// A request that has no results.
 pub(crate) struct Failure {
@@ -27,15 +45,15 @@ pub(crate) struct Failure {
     /// With `STREAM_EXPIRED`, a new stream that has the counters of the expired one.
     pub restart_baton: Option<String>,
     pub remedy: Option<Remedy>,
+    /// The error response, if the request is forwarded.
+    pub response: Option<Box<Response<Bytes>>>,
 }
 
 /// The change with which a refused request may succeed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Remedy {
     Wait(Duration),
-    /// The request's server or the tenant's owner predates idempotency keys.
-    OmitKey,
-    /// The key's time or position is out of range.
+    /// The key's time, position or deadline is out of range.
     ReplaceKey,
     /// The same, and no copy with the key can run any more.
     ReplaceObsoleteKey,
@@ -56,6 +74,7 @@ impl Failure {
             may_have_run: false,
             restart_baton: None,
             remedy: None,
+            response: None,
         }
     }
 
@@ -69,6 +88,18 @@ impl Failure {
     /// Returns whether the request may succeed on another server.
     pub fn is_server_fault(&self) -> bool {
         self.remedy.is_none() && (self.may_have_run || self.error.code() == "UNAVAILABLE")
+    }
+
+    /// Returns whether the owner has found that no copy with the request's key has committed, and that none will.
+    pub fn excludes_commit(&self) -> bool {
+        matches!(self.error.code(), "STREAM_EXPIRED" | "NOT_APPLIED")
+    }
+
+    /// Returns whether no copy with the request's key commits after this failure.
+    pub fn excludes_later_commit(&self) -> bool {
+        self.excludes_commit()
+            || self.remedy == Some(Remedy::ReplaceObsoleteKey)
+            || self.error.code() == "TENANT_NOT_FOUND"
     }
 
     /// Returns whether the stream has expired, and the request has committed nothing.
@@ -130,6 +161,7 @@ impl RequestResult {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Reply {
     pub baton: Option<String>,
     pub is_autocommit: bool,
@@ -138,8 +170,10 @@ pub(crate) struct Reply {
     pub results: Vec<Result<RequestResult, WireError>>,
     /// The body after its baton, without the result of a relayed request's probe.
     pub content: Bytes,
-    /// The tenant's epoch, if the request had a key.
+    /// The tenant's epoch, if the response has it.
     pub epoch: Option<u64>,
+    /// The whole response, if the request is forwarded.
+    pub response: Option<Box<Response<Bytes>>>,
 }
 
 #[derive(Deserialize)]
@@ -192,31 +226,53 @@ struct CursorLine {
 
 pub(crate) fn decode_response(
     request: &Request,
-    response: &Response<Bytes>,
-    has_key: bool,
+    response: Response<Bytes>,
 ) -> Result<Reply, Failure> {
-    let body = response.body();
-    if !response.status().is_success() {
-        let mut failure = decode_error(response);
-        failure.remedy = find_remedy(response, failure.error.code(), has_key);
-        failure.may_have_run &= !failure.remedy.is_some_and(Remedy::replaces_key);
-        return Err(failure);
+    // A server of `0059abb1` refuses the empty body, and adds the time to that response too.
+    if request.kind == RequestKind::Time && response.headers().contains_key(TIME_HEADER) {
+        return Ok(Reply::default());
     }
+    let mut result = match response.status().is_success() {
+        true => decode_body(request, response.body()),
+        false => Err(decode_error(&response)),
+    };
+    if request.is_forwarded {
+        *(result.as_mut())
+            .map_or_else(|failure| &mut failure.response, |reply| &mut reply.response) =
+            Some(response.into());
+    }
+    match result {
+        Err(failure) if request.kind != RequestKind::Time => Err(failure),
+        Err(failure) if failure.error.code() != "INVALID_REQUEST" => Err(failure),
+        Ok(reply) if request.kind != RequestKind::Time => Ok(reply),
+        _ => {
+            let message = format!(
+                "the response lacks the header Pagefill-Time, which a gateway must pass on; {UPGRADE_ADVICE}"
+            );
+            Err(Failure::not_run(Error::new("HTTP_ERROR", message)))
+        }
+    }
+}
+
+fn decode_body(request: &Request, body: &Bytes) -> Result<Reply, Failure> {
     // One validation of the whole body is faster than one for each string.
     let decode_text = || str::from_utf8(body).map_err(Failure::from_invalid_response);
     let get_content =
         || split_baton(request.kind, body).map_or_else(|| body.clone(), |(_, content)| content);
     match (request.kind, request.baton_inspector) {
-        (RequestKind::Dump | RequestKind::Heartbeat, _) => Ok(Reply {
-            epoch: None,
-            baton: None,
-            is_autocommit: true,
-            results: Vec::new(),
-            content: body.clone(),
+        _ if request.is_forwarded => Ok(Reply {
+            baton: split_baton(request.kind, body).and_then(|(baton, _)| baton),
+            ..Reply::default()
         }),
-        (_, Some(inspector)) => decode_relayed(request, body, inspector),
+        (RequestKind::Pipeline | RequestKind::Cursor, Some(inspector)) => {
+            decode_relayed(request, body, inspector)
+        }
         (RequestKind::Cursor, None) => decode_cursor(request, decode_text()?, get_content()),
         (RequestKind::Pipeline, None) => decode_pipeline(request, decode_text()?, get_content()),
+        _ => Ok(Reply {
+            content: body.clone(),
+            ..Reply::default()
+        }),
     }
 }
 
@@ -250,22 +306,20 @@ fn decode_relayed(
         content = format!(r#","base_url":null,"results":{results}}}"#).into();
     }
     Ok(Reply {
-        epoch: None,
         is_autocommit: !baton.as_deref().is_some_and(inspector),
         baton,
         results: probe_result.into_iter().collect(),
         content,
+        ..Reply::default()
     })
 }
 
-fn find_remedy(response: &Response<Bytes>, code: &str, has_key: bool) -> Option<Remedy> {
+fn find_remedy(response: &Response<Bytes>, code: &str) -> Option<Remedy> {
     let headers = response.headers();
     let parse_header = |name: &str| headers.get(name)?.to_str().ok()?.trim().parse().ok();
     match (response.status().as_u16(), code) {
         (421, _) => Some(Remedy::DiscardRoute),
-        (404, "TENANT_NOT_FOUND") => None,
-        (404, _) | (503, "KEYS_UNAVAILABLE") if has_key => Some(Remedy::OmitKey),
-        (500, _) if has_key && let Some(refusal) = headers.get(KEY_REFUSED_HEADER) => {
+        (500, _) if let Some(refusal) = headers.get(KEY_REFUSED_HEADER) => {
             Some(match refusal == "obsolete" {
                 true => Remedy::ReplaceObsoleteKey,
                 false => Remedy::ReplaceKey,
@@ -280,30 +334,43 @@ fn find_remedy(response: &Response<Bytes>, code: &str, has_key: bool) -> Option<
 
 fn decode_error(response: &Response<Bytes>) -> Failure {
     let (status, body) = (response.status(), response.body());
-    let is_refusal = status.is_client_error() || status.is_redirection();
-    // A load balancer's error can have the same fields.
+    let is_early_refusal =
+        status.is_redirection() || EARLY_REFUSAL_STATUSES.contains(&status.as_u16());
     let is_from_server = |error: &WireError| {
-        is_refusal
+        let pair = (status.as_u16(), error.code.as_str());
+        is_early_refusal
+            || SERVER_REFUSALS.contains(&pair)
             || matches!(
-                (status.as_u16(), error.code.as_str()),
-                (500, "OUTCOME_UNKNOWN" | "INTERNAL")
-                    | (503, "UNAVAILABLE" | "OVERLOADED" | "KEYS_UNAVAILABLE")
+                pair,
+                (500, "OUTCOME_UNKNOWN" | "INTERNAL") | (503, "UNAVAILABLE" | "KEYS_UNAVAILABLE")
             )
     };
-    if let Some(error) = serde_json::from_slice(body).ok().filter(is_from_server) {
-        let restart_baton = response.headers().get(RESTART_BATON_HEADER);
-        return Failure {
-            restart_baton: restart_baton.and_then(|baton| Some(baton.to_str().ok()?.to_owned())),
-            ..Failure::from_server(error)
-        };
+    let mut failure = match serde_json::from_slice(body).ok().filter(is_from_server) {
+        Some(error) => Failure::from_server(error),
+        None => {
+            let text = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BODY_BYTES)]);
+            let code = match status {
+                StatusCode::TOO_MANY_REQUESTS => "OVERLOADED",
+                _ if status.is_server_error() => "UNAVAILABLE",
+                _ => "HTTP_ERROR",
+            };
+            let error = Error::new(code, format!("HTTP status {status}: {:?}", text.trim()));
+            Failure {
+                may_have_run: !is_early_refusal,
+                ..Failure::not_run(error)
+            }
+        }
+    };
+    let (code, message) = (failure.error.code(), failure.error.message());
+    failure.remedy = find_remedy(response, code);
+    if code == "KEYS_UNAVAILABLE" || (status == StatusCode::NOT_FOUND && code != "TENANT_NOT_FOUND")
+    {
+        failure.error = Error::new(code, format!("{message}; {UPGRADE_ADVICE}"));
     }
-    let text = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BODY_BYTES)]);
-    let message = format!("HTTP status {status}: {:?}", text.trim());
-    match status {
-        StatusCode::TOO_MANY_REQUESTS => Failure::not_run(Error::new("OVERLOADED", message)),
-        _ if is_refusal => Failure::not_run(Error::new("HTTP_ERROR", message)),
-        _ => Failure::possibly_run(Error::new("UNAVAILABLE", message)),
-    }
+    failure.may_have_run &= !failure.remedy.is_some_and(Remedy::replaces_key);
+    let restart_baton = response.headers().get(RESTART_BATON_HEADER);
+    failure.restart_baton = restart_baton.and_then(|baton| Some(baton.to_str().ok()?.to_owned()));
+    failure
 }
 
 fn decode_pipeline(request: &Request, body: &str, content: Bytes) -> Result<Reply, Failure> {
@@ -311,10 +378,6 @@ fn decode_pipeline(request: &Request, body: &str, content: Bytes) -> Result<Repl
         serde_json::from_str(body).map_err(Failure::from_invalid_response)?;
     let is_complete = results.len() == request.item_count;
     let is_autocommit = match results.pop().filter(|_| is_complete) {
-        // `0fdca77` reports the failure of a whole request as that of each entry.
-        Some(PipelineEntry {
-            error: Some(error), ..
-        }) => return Err(Failure::from_server(error)),
         Some(_) if request.is_close() => Some(true),
         entry => entry.and_then(|entry| entry.response?.is_autocommit),
     };
@@ -324,11 +387,11 @@ fn decode_pipeline(request: &Request, body: &str, content: Bytes) -> Result<Repl
     });
     match (is_autocommit, results.collect()) {
         (Some(is_autocommit), Some(results)) if is_autocommit || baton.is_some() => Ok(Reply {
-            epoch: None,
             baton,
             is_autocommit,
             results,
             content,
+            ..Reply::default()
         }),
         _ => Err(Failure::from_invalid_response(
             "its results do not match the request",
@@ -375,11 +438,11 @@ fn decode_cursor(request: &Request, body: &str, content: Bytes) -> Result<Reply,
     }
     let probe_index = step_count - 1;
     Ok(Reply {
-        epoch: None,
         baton,
         is_autocommit: result.get_step_result(probe_index).is_some()
             || result.get_step_error(probe_index).is_some(),
         results: vec![Ok(result)],
         content,
+        ..Reply::default()
     })
 }

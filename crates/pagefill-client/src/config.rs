@@ -58,7 +58,8 @@ pub(crate) struct Endpoint {
     pub origin: Origin,
     pub host_header: HeaderValue,
     pub pipeline_path: Uri,
-    pub keyed_path: Uri,
+    pub keyed_cursor_path: Uri,
+    pub renewal_path: Uri,
     pub heartbeat_path: Uri,
     pub cursor_path: Uri,
     pub dump_path: Uri,
@@ -103,8 +104,9 @@ impl Endpoint {
                 port,
             },
             host_header: authority.as_str().parse().map_err(|_| report_invalid())?,
-            pipeline_path: join_path("v3/pipeline")?,
-            keyed_path: join_path("v3/keyed/pipeline")?,
+            pipeline_path: join_path("v3/keyed/pipeline")?,
+            keyed_cursor_path: join_path("v3/keyed/cursor")?,
+            renewal_path: join_path("v3/keyed/renewal")?,
             heartbeat_path: join_path("v3/keyed/heartbeat")?,
             cursor_path: join_path("v3/cursor")?,
             dump_path: join_path("dump")?,
@@ -136,7 +138,7 @@ impl Endpoint {
 
     /// Returns the tenant that the path names, if it ends in `/t/TENANT/`.
     fn get_tenant(&self) -> Option<&str> {
-        let mut segments = self.pipeline_path.path().rsplit('/').skip(2);
+        let mut segments = self.dump_path.path().rsplit('/').skip(1);
         segments.next().filter(|_| segments.next() == Some("t"))
     }
 }
@@ -242,7 +244,7 @@ mod tests {
         let origins: Vec<_> = (endpoints.iter().map(|end| end.origin.to_string())).collect();
         assert_eq!(origins, ["a:1", "b:443", "[::1]:2"]);
         for endpoint in endpoints.iter() {
-            assert_eq!(endpoint.pipeline_path, "/t/acme/v3/pipeline");
+            assert_eq!(endpoint.pipeline_path, "/t/acme/v3/keyed/pipeline");
         }
     }
 

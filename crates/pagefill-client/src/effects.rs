@@ -45,6 +45,8 @@ pub(crate) struct Effects {
     /// Whether a statement is other than ROLLBACK, so that a lost transaction is worth a replay.
     pub needs_transaction: bool,
     pub closes_stream: bool,
+    /// Whether a statement refers to stored SQL whose text is not known.
+    pub has_unknown_sql: bool,
     may_be_autocommit: bool,
 }
 
@@ -114,6 +116,7 @@ impl Effects {
 
     fn add_source(&mut self, source: &SqlSource, stored_sql: &StoredSql, is_unconditional: bool) {
         let sql = (source.sql.as_ref()).or_else(|| stored_sql.get(&source.sql_id?));
+        self.has_unknown_sql |= sql.is_none();
         let statements = sql.into_iter().flat_map(|sql| split_statements(sql));
         for (index, statement) in statements.enumerate() {
             self.add_statement(statement, is_unconditional && index == 0);

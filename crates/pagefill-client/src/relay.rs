@@ -1,5 +1,7 @@
 //! The driver's failover for a program that forwards the Hrana requests of other clients.
 
+mod forwarding;
+
 use bytes::Bytes;
 use hyper::header::HeaderValue;
 use pagefill_hrana::{
@@ -7,9 +9,11 @@ use pagefill_hrana::{
 };
 use tokio::time::Instant;
 
+pub use self::forwarding::{ForwardedRequest, ForwardedResponse};
 use crate::effects::Effects;
-pub use crate::request::BatonInspector;
-use crate::request::{Payload, Request};
+use crate::request::Request;
+pub use crate::request::{BatonInspector, Payload, RequestKind};
+pub use crate::routing::SenderLimits;
 use crate::routing::{Router, Safety};
 use crate::session::Session;
 use crate::{Client, Config, Error, Result};
@@ -25,6 +29,7 @@ pub struct Sender {
     pub key: Option<Bytes>,
     /// The client's own deadline. It applies if it precedes the configuration's timeout.
     pub deadline: Option<Instant>,
+    pub limits: SenderLimits,
 }
 
 impl Sender {
@@ -79,7 +84,7 @@ impl RelayedStream {
         self.send_payload(Payload::Pipeline(requests), sender).await
     }
 
-    /// A cursor that can commit runs as a pipeline, because only that has an idempotency key.
+    /// A cursor that can commit runs as a pipeline, because only a pipeline's response survives a failover.
     pub async fn send_cursor(&mut self, batch: Batch, sender: &Sender) -> Result<Response> {
         let (payload, mut stored_sql) = (
             Payload::Cursor(batch),
@@ -100,7 +105,8 @@ impl RelayedStream {
 
     async fn send_payload(&mut self, payload: Payload, sender: &Sender) -> Result<Response> {
         let session = &mut self.session;
-        session.router.config = sender.apply(&self.config)?;
+        (session.router.config, session.router.limits) =
+            (sender.apply(&self.config)?, sender.limits);
         let mut state = session.get_state().clone();
         let mut effects =
             Effects::predict_payload(session.get_facts(), &payload, &mut state.stored_sql);

@@ -1,6 +1,11 @@
 //! Encodes requests. Each of the driver's own also asks whether it has left a transaction open.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use pagefill_hrana::keys::{KEY_HEADER, Renewal};
 use pagefill_hrana::{Batch, BatchCond, BatchStep, Stmt, StreamRequest};
 use serde::Serialize;
 
@@ -14,14 +19,17 @@ const MAX_PAYLOAD_BYTES: usize = (32 << 20) - 256;
 pub type BatonInspector = fn(&str) -> bool;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RequestKind {
+pub enum RequestKind {
     Pipeline,
     Cursor,
     Dump,
     Heartbeat,
+    /// Asks for the store's time, which involves no server of the tenant.
+    Time,
+    Renewal,
 }
 
-pub(crate) enum Payload {
+pub enum Payload {
     Pipeline(Vec<StreamRequest>),
     Cursor(Batch),
 }
@@ -36,6 +44,10 @@ pub(crate) struct Request {
     pub baton_inspector: Option<BatonInspector>,
     /// Whether the last result that the driver has asked for reads the stream's settings.
     pub has_probe: bool,
+    /// Whether a driver behind this proxy has encoded the whole body, and decodes the response.
+    pub is_forwarded: bool,
+    /// Sent with every copy.
+    pub headers: Option<Arc<HeaderMap>>,
     payload: Bytes,
 }
 
@@ -80,6 +92,31 @@ impl Request {
         }
     }
 
+    pub fn time() -> Self {
+        Self {
+            kind: RequestKind::Time,
+            ..Self::dump()
+        }
+    }
+
+    pub fn renewal(key: HeaderValue, renewal: &Renewal) -> Self {
+        let headers = HeaderMap::from_iter([(HeaderName::from_static(KEY_HEADER), key)]);
+        Self {
+            headers: Some(headers.into()),
+            ..Self::encode(RequestKind::Renewal, 0, renewal).expect("the request is small")
+        }
+    }
+
+    pub fn forwarded(kind: RequestKind, headers: HeaderMap, body: Bytes) -> Self {
+        Self {
+            kind,
+            is_forwarded: true,
+            headers: Some(headers.into()),
+            payload: body,
+            ..Self::dump()
+        }
+    }
+
     pub fn is_close(&self) -> bool {
         self.payload == br#"[{"type":"close"}]"#[..]
     }
@@ -102,6 +139,8 @@ impl Request {
             item_count,
             baton_inspector: None,
             has_probe: false,
+            is_forwarded: false,
+            headers: None,
             payload: payload.into(),
         })
     }
@@ -110,9 +149,11 @@ impl Request {
     pub fn encode_body(&self, baton: Option<&str>) -> Bytes {
         let baton = serde_json::to_vec(&baton).expect("a baton is valid JSON");
         let start: &[u8] = match self.kind {
+            _ if self.is_forwarded => return self.payload.clone(),
+            RequestKind::Renewal => return self.payload.clone(),
             RequestKind::Pipeline => br#"{"requests":"#,
             RequestKind::Cursor => br#"{"batch":"#,
-            RequestKind::Dump => return Bytes::new(),
+            RequestKind::Dump | RequestKind::Time => return Bytes::new(),
             RequestKind::Heartbeat => return [br#"{"baton":"#, &baton[..], b"}"].concat().into(),
         };
         ([start, &self.payload, br#","baton":"#, &baton, b"}"].concat()).into()

@@ -26,8 +26,8 @@ pub enum ErrorKind {
     KeyRefused,
     /// The key was settled before any copy committed.
     NotApplied,
-    /// This copy did not run, because a server on its way is of a release without keys.
-    KeysUnavailable,
+    /// No server sends it. It keeps the index of the next variant.
+    Unused,
     /// Like `KeyRefused`, and no copy runs any more: the tenant was deleted or restored in place.
     KeyObsolete,
 }
@@ -40,8 +40,6 @@ pub(crate) enum ErrorCause {
     ResponseLost,
     /// The request's lease ended before its first commit.
     LeaseExpired,
-    /// The receiver is of an earlier release, and could not decode the request.
-    UnknownRequest,
 }
 
 /// The failure of a whole request, as opposed to that of one statement in it.
@@ -80,10 +78,6 @@ impl From<ErrorCause> for RequestError {
             ErrorCause::LeaseExpired => (
                 ErrorKind::Unavailable,
                 "the request was not applied: its client or the server that forwarded it had stopped waiting",
-            ),
-            ErrorCause::UnknownRequest => (
-                ErrorKind::KeysUnavailable,
-                "the request was not run: a server of the tenant has not been upgraded to a release with idempotency keys",
             ),
         };
         Self {

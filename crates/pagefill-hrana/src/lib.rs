@@ -3,6 +3,7 @@
 
 mod decode;
 mod error;
+pub mod keys;
 pub mod lexer;
 pub mod pragma;
 mod protocol;

@@ -11,7 +11,9 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{IdempotencyRecord, KeyLookup, KeyOutcome, RequestId, RequestKey, Txid};
+use pagefill_format::{
+    IdempotencyRecord, KeyLookup, KeyOutcome, LogState, RequestId, RequestKey, Txid,
+};
 use serde::{Deserialize, Serialize};
 
 /// An unrecorded outcome is kept for this long, unless newer ones take `MAX_UNRECORDED_BYTES`.
@@ -42,6 +44,18 @@ impl KeyCopy {
     /// Returns whether an outcome without a commit must be durable before this copy's client gets it.
     pub fn needs_record(&self) -> bool {
         self.may_commit_anywhere && self.kind != CopyKind::First
+    }
+
+    /// Returns whether earlier records of the log must be read before this copy gets `lookup` in `state`.
+    pub fn needs_search(&self, lookup: &KeyLookup, state: &LogState) -> bool {
+        match lookup {
+            // A first copy's client replaces its key sooner, if a later position would decide that.
+            KeyLookup::Undecidable => {
+                self.kind != CopyKind::First || state.idempotency_floor_txid >= state.txid
+            }
+            KeyLookup::Found { position, .. } => position.is_none() && self.key.origin.is_some(),
+            _ => false,
+        }
     }
 }
 
@@ -146,6 +160,12 @@ impl KeyTable {
     /// Returns the id of the copy of the key `name` that has run or is running.
     pub fn get_request_id(&self, name: u64) -> Option<RequestId> {
         Some(self.entries.get(&name)?.request_id)
+    }
+
+    /// Returns the id of the copy that holds the lock of the key `name`. Only its deadline is renewed.
+    pub fn get_running_copy(&self, name: u64) -> Option<RequestId> {
+        let entry = self.entries.get(&name).filter(|entry| entry.is_locked)?;
+        Some(entry.request_id)
     }
 
     pub fn count_submissions(&self) -> usize {

@@ -109,10 +109,20 @@ impl Authenticator {
         token: Option<&str>,
         tenant: &TenantName,
     ) -> Result<Grant, ApiError> {
+        self.authorize_tenant_at(token, tenant, jsonwebtoken::get_current_timestamp())
+    }
+
+    /// Like `authorize_tenant`, for a request that has started at `unix_seconds`.
+    pub(crate) fn authorize_tenant_at(
+        &self,
+        token: Option<&str>,
+        tenant: &TenantName,
+        unix_seconds: u64,
+    ) -> Result<Grant, ApiError> {
         let Some(verifier) = self.get_verifier() else {
             return Ok(Access::ReadWrite.into());
         };
-        let (key_id, claims) = verifier.verify_token(token)?;
+        let (key_id, claims) = verifier.verify_token(token, unix_seconds)?;
         if claims.tenant.as_deref() != Some(tenant.as_str()) {
             return Err(create_forbidden_error(format!(
                 "the token is not valid for tenant {tenant}; create one with `pagefill token {tenant}`"
@@ -141,7 +151,7 @@ impl Authenticator {
         let Some(verifier) = self.get_verifier() else {
             return Ok(());
         };
-        let (_, claims) = verifier.verify_token(token)?;
+        let (_, claims) = verifier.verify_token(token, jsonwebtoken::get_current_timestamp())?;
         match claims.admin_permission {
             Some(granted) if granted >= required => Ok(()),
             Some(_) => Err(create_forbidden_error("the admin token is read-only")),
@@ -187,7 +197,11 @@ impl Verifier {
         }
     }
 
-    fn verify_token(&self, token: Option<&str>) -> Result<VerifiedToken, ApiError> {
+    fn verify_token(
+        &self,
+        token: Option<&str>,
+        unix_seconds: u64,
+    ) -> Result<VerifiedToken, ApiError> {
         let create_error = |code, message| ApiError::new(StatusCode::UNAUTHORIZED, code, message);
         let token = token.ok_or_else(|| {
             create_error(
@@ -200,7 +214,7 @@ impl Verifier {
             create_error("AUTH_JWT_INVALID", message)
         })?;
         match claims.expiry_unix_seconds {
-            Some(expiry) if expiry <= jsonwebtoken::get_current_timestamp() => {
+            Some(expiry) if expiry <= unix_seconds => {
                 Err(create_error("AUTH_JWT_EXPIRED", "the token has expired"))
             }
             _ => Ok((key_id, claims)),

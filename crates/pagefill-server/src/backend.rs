@@ -3,7 +3,9 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use pagefill_cluster::{Baton, ClientRoutes, Grant, Node, ParsedPipeline, RequestError};
+use pagefill_cluster::{
+    Baton, ClientRoutes, ErrorKind, Grant, IdempotencyKey, Node, ParsedPipeline, RequestError,
+};
 use pagefill_format::{KeyOrigin, TenantName};
 
 /// Executes SQL for any tenant, whichever server owns it.
@@ -20,6 +22,21 @@ pub trait Backend: Send + Sync {
     /// Returns what a client may state as the origin of an idempotency key that it creates now.
     fn get_key_origin(&self, _tenant: &TenantName) -> Option<KeyOrigin> {
         None
+    }
+
+    /// Returns the store's time against which a deadline is tested.
+    fn get_deadline_time_ms(&self) -> Option<u64> {
+        None
+    }
+
+    /// Lets the running copy with `key` begin to commit until `deadline_ms`. Fails if none is running.
+    async fn renew_key(
+        &self,
+        _tenant: &TenantName,
+        _key: IdempotencyKey,
+        _deadline_ms: u64,
+    ) -> Result<(), RequestError> {
+        Err(ErrorKind::Unavailable.with_message("the backend has no idempotency keys"))
     }
 
     fn create_client_routes(&self) -> Option<ClientRoutes> {
@@ -52,6 +69,19 @@ impl Backend for Node {
 
     fn get_key_origin(&self, tenant: &TenantName) -> Option<KeyOrigin> {
         Some(Node::get_key_origin(self, tenant))
+    }
+
+    fn get_deadline_time_ms(&self) -> Option<u64> {
+        Some(Node::get_deadline_time_ms(self))
+    }
+
+    async fn renew_key(
+        &self,
+        tenant: &TenantName,
+        key: IdempotencyKey,
+        deadline_ms: u64,
+    ) -> Result<(), RequestError> {
+        Node::renew_key(self, tenant, key, deadline_ms).await
     }
 
     fn create_client_routes(&self) -> Option<ClientRoutes> {

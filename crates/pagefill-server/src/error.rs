@@ -57,11 +57,12 @@ impl From<RequestError> for ApiError {
             ErrorKind::OutcomeUnknown | ErrorKind::KeyRefused | ErrorKind::KeyObsolete => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "OUTCOME_UNKNOWN")
             }
-            ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL"),
+            ErrorKind::Internal | ErrorKind::Unused => {
+                (StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL")
+            }
             ErrorKind::TokenRejected => (StatusCode::UNAUTHORIZED, "AUTH_JWT_INVALID"),
             ErrorKind::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "IDEMPOTENCY_KEY_REUSED"),
             ErrorKind::NotApplied => (StatusCode::CONFLICT, "NOT_APPLIED"),
-            ErrorKind::KeysUnavailable => (StatusCode::SERVICE_UNAVAILABLE, "KEYS_UNAVAILABLE"),
         };
         Self {
             kind: Some(error.kind),

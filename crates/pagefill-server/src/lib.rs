@@ -122,8 +122,13 @@ pub fn build_proxy_router(state: AppState) -> Router {
 fn add_sql_endpoints(state: AppState, routes: Router) -> Router {
     // The wildcard does not cover `Authorization`, so the requested headers are echoed.
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
+    let mut sql_router = sql::build_router().with_state(state.clone());
+    if state.backend.get_local().is_none() {
+        let forwarding = from_fn_with_state(state.clone(), sql::forward_driver_request);
+        sql_router = sql_router.route_layer(forwarding);
+    }
     routes
-        .merge(sql::build_router().with_state(state.clone()))
+        .merge(sql_router)
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
         .layer(cors)

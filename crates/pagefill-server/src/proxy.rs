@@ -1,14 +1,17 @@
 //! The backend of `pagefill proxy`, which forwards each stream through the client core.
 //!
 //! A client never sees a baton that names state on a server. It gets one that only this process
-//! accepts, so no request of its transaction can bypass the record that a replay is made from.
+//! accepts, so no request of its transaction can bypass the record that a replay is made from. A driver
+//! keeps that record itself, so its requests are forwarded unchanged.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use pagefill_client::relay::{RelayedStream, Response, Sender};
+use pagefill_client::relay::{
+    ForwardedRequest, ForwardedResponse, RelayedStream, Response, Sender,
+};
 use pagefill_client::{Client, Config, Error};
 use pagefill_cluster::Baton;
 use pagefill_format::{RequestId, TenantName};
@@ -198,6 +201,16 @@ impl Proxy {
         let Response { baton, content, .. } = active.finish_request(result)?;
         let baton = serde_json::to_vec(&baton).expect("a baton is valid JSON");
         Ok([br#"{"baton":"#, &baton[..], &content].concat().into())
+    }
+
+    pub(crate) async fn forward_request(
+        &self,
+        tenant: &TenantName,
+        request: ForwardedRequest<'_>,
+        sender: &Sender,
+    ) -> Result<ForwardedResponse, ApiError> {
+        let config = self.get_config(tenant)?;
+        (request.send_request(&self.client, &config, sender).await).map_err(convert_error)
     }
 
     /// Without a `batch`, the response is the tenant's dump.

@@ -1,5 +1,7 @@
 //! Reads a request's body within limits on its size and on the client's pauses.
 
+use std::time::Duration;
+
 use axum::body::{Body, BodyDataStream};
 use axum::http::StatusCode;
 use bytes::Bytes;
@@ -8,6 +10,8 @@ use tokio::time::timeout;
 
 use crate::ApiError;
 use crate::listener::IDLE_TIMEOUT;
+
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns `None` at the end of the body. One that is cut short is an error.
 pub(crate) async fn read_chunk(chunks: &mut BodyDataStream) -> Result<Option<Bytes>, ApiError> {
@@ -20,6 +24,20 @@ pub(crate) async fn read_chunk(chunks: &mut BodyDataStream) -> Result<Option<Byt
     chunk.map_err(|error| {
         ApiError::invalid_request(format!("cannot read the request body: {error}"))
     })
+}
+
+/// Reads and drops up to `max_bytes` of the body of a refused request. A socket that is closed with
+/// unread bytes is reset, and its client could not tell the refusal from a lost response.
+pub(crate) async fn discard_chunks(chunks: &mut BodyDataStream, max_bytes: usize) {
+    let discard = async {
+        let mut byte_count = 0;
+        while byte_count <= max_bytes
+            && let Ok(Some(chunk)) = chunks.try_next().await
+        {
+            byte_count += chunk.len();
+        }
+    };
+    _ = timeout(DISCARD_TIMEOUT, discard).await;
 }
 
 /// Calls `check_length` with the length of the body so far, whenever that grows.
@@ -42,7 +60,11 @@ pub(crate) async fn read_body(
                 format!("the request body exceeds {max_bytes} bytes"),
             ));
         }
-        check_length(bytes.len() + chunk.len())?;
+        if let Err(error) = check_length(bytes.len() + chunk.len()) {
+            drop(bytes);
+            discard_chunks(&mut chunks, max_bytes).await;
+            return Err(error);
+        }
         bytes.extend_from_slice(&chunk);
     }
 }

@@ -11,6 +11,7 @@
 
 mod head;
 mod key_archives;
+mod key_search;
 mod lost_records;
 mod notice;
 mod peer_copy;

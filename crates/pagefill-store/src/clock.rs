@@ -11,6 +11,8 @@ const DATE_RESOLUTION: Duration = Duration::from_secs(1);
 const MAX_UNCONFIRMED_STEP: Duration = Duration::from_secs(1);
 /// This many replies in a row must agree before the clock makes a larger step.
 pub(crate) const CONFIRMING_REPLY_COUNT: usize = 8;
+/// Deadlines disregard a large step back for this long, which exceeds the delay of any request.
+const STEP_BACK_DELAY: Duration = Duration::from_secs(600);
 
 /// A clock that advances with the monotonic clock, and agrees with the latest reply's `Date`.
 ///
@@ -28,6 +30,17 @@ struct State {
     is_synchronized: bool,
     /// The time on which the latest replies agree, if `reading` does not, and their number.
     dissent: Option<(Reading, usize)>,
+    /// The latest clock that a large step back has left, as of that step.
+    abandoned: Option<Reading>,
+}
+
+impl State {
+    fn get_abandoned_time(&self, now: Instant) -> Option<Duration> {
+        let reading = self
+            .abandoned
+            .filter(|reading| now - reading.taken_at < STEP_BACK_DELAY);
+        Some(reading?.extrapolate(now))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,10 +55,14 @@ impl Reading {
     }
 }
 
+fn read_wall_clock_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 impl Default for StoreClock {
     /// Starts at the time of the wall clock.
     fn default() -> Self {
-        Self::new(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+        Self::new(read_wall_clock_ms())
     }
 }
 
@@ -59,6 +76,7 @@ impl StoreClock {
             reading,
             is_synchronized: false,
             dissent: None,
+            abandoned: None,
         }))
     }
 
@@ -69,6 +87,15 @@ impl StoreClock {
             .reading
             .extrapolate(Instant::now())
             .as_millis() as u64
+    }
+
+    /// Returns the time against which a request's deadline is tested. A step back would revive expired
+    /// deadlines, so for `STEP_BACK_DELAY` it counts only as far as the host's wall clock agrees.
+    pub fn get_deadline_time_ms(&self) -> u64 {
+        let (state, now) = (self.0.lock(), Instant::now());
+        let abandoned_ms = (state.get_abandoned_time(now))
+            .map_or(0, |time| read_wall_clock_ms().min(time.as_millis() as u64));
+        abandoned_ms.max(state.reading.extrapolate(now).as_millis() as u64)
     }
 
     /// Applies the `Date`, in whole seconds, of a reply that arrives now to a request of `sent_at`.
@@ -103,7 +130,16 @@ impl StoreClock {
         };
         match reply_count < CONFIRMING_REPLY_COUNT {
             true => state.dissent = Some((reading, reply_count)),
-            false => state.reading = reading,
+            false => {
+                let previous = std::mem::replace(&mut state.reading, reading);
+                let latest = (state.get_abandoned_time(now)).max(Some(previous.extrapolate(now)));
+                if previous.extrapolate(now) > reading.unix_time {
+                    state.abandoned = latest.map(|unix_time| Reading {
+                        unix_time,
+                        ..reading
+                    });
+                }
+            }
         }
     }
 
@@ -138,6 +174,25 @@ mod tests {
                 assert!(get_error_ms() <= skew_ms.unsigned_abs().min(1050));
             }
             assert!(get_error_ms() <= 100, "skew {skew_ms}: {}", get_error_ms());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deadlines_disregard_a_step_back_unless_the_wall_clock_agrees() {
+        const HOUR_MS: u64 = 3_600_000;
+        let wall_ms = read_wall_clock_ms();
+        // The time before a step to an hour earlier, and the time that deadlines then have.
+        for (start_ms, expected_ms) in [
+            (wall_ms, wall_ms),
+            (wall_ms + 2 * HOUR_MS, wall_ms + HOUR_MS),
+        ] {
+            let clock = StoreClock::new(start_ms);
+            clock.record_date(start_ms, Instant::now());
+            (0..CONFIRMING_REPLY_COUNT)
+                .for_each(|_| clock.record_date(start_ms - HOUR_MS, Instant::now()));
+            assert!(clock.get_deadline_time_ms().abs_diff(expected_ms) <= 1000);
+            tokio::time::advance(STEP_BACK_DELAY).await;
+            assert_eq!(clock.get_deadline_time_ms(), clock.get_unix_time_ms());
         }
     }
 

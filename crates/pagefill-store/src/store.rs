@@ -133,6 +133,11 @@ impl Store {
         })
     }
 
+    /// Returns the time against which a request's deadline is tested. It is never earlier than `get_unix_time_ms`.
+    pub fn get_deadline_time_ms(&self) -> u64 {
+        self.client.backends.clock.get_deadline_time_ms()
+    }
+
     /// Returns the current time according to the store's replies. See [`StoreClock`].
     ///
     /// Before the first successful reply, it is the wall clock's time; see `synchronize_clock`.

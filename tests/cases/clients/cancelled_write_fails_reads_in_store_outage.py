@@ -14,7 +14,7 @@ from harness import BINARY, BugFound, Case, Cluster, RequestError, Resources, St
 from support.cluster import create_tenant, start_cluster
 from support.http import send_pipeline
 
-CASES = [Case(bug=388, expected_failure="."), Case(bug=388, flags="--driver", expected_failure=".")]
+CASES = [Case(bug=388), Case(bug=388, flags="--driver")]
 RESOURCES = Resources(seconds=100)
 PROXY_ADDRESS = "127.0.2.1:8000"
 INSERT, SELECT = "INSERT INTO t VALUES (NULL, 'paid')", "SELECT count(*) FROM t"

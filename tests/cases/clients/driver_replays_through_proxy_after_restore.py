@@ -8,7 +8,7 @@ from support.driver_programs import run_python
 from support.proxy import start_tenant_proxy
 from support.tenant import list_seed_urls, start_group
 
-CASES = [Case(bug=306, expected_failure=".")]
+CASES = [Case(bug=306)]
 
 PROGRAM = """
 import json, os, threading, urllib.request

@@ -13,7 +13,7 @@ from support.http import get_address
 from support.http_relay import DelayedRequest, HttpRelay
 from support.tenant import start_group
 
-CASES = [Case(bug=301, expected_failure=".")]
+CASES = [Case(bug=301)]
 
 PROGRAM = """
 import asyncio, json, sys

@@ -15,7 +15,7 @@ from support.driver_programs import build_knex_command
 from support.proxy import start_tenant_proxy
 from support.tenant import start_group
 
-CASES = [Case(bug=300, expected_failure=".")]
+CASES = [Case(bug=300)]
 
 PROGRAM = """
 const lines = require("node:readline").createInterface({ input: process.stdin })[Symbol.asyncIterator]();

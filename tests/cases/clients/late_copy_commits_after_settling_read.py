@@ -19,9 +19,9 @@ from support.sql import generate_series
 from support.tenant import start_group, try_statement
 
 CASES = [
-    Case(bug=298, expected_failure="."),
-    Case(bug=298, flags="--own-key", expected_failure="."),
-    Case(bug=298, flags="--cursor", expected_failure="."),
+    Case(bug=298),
+    Case(bug=298, flags="--own-key"),
+    Case(bug=298, flags="--cursor"),
 ]
 
 

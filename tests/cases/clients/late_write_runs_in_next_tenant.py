@@ -21,8 +21,8 @@ from support.processes import build_faketime_environment
 from support.proxy import start_proxy
 
 CASES = [
-    Case(bug=303, expected_failure="."),
-    Case(bug=303, flags="--clock-ahead", expected_failure="."),
+    Case(bug=303),
+    Case(bug=303, flags="--clock-ahead"),
     Case(flags="--authenticated"),
 ]
 

@@ -24,11 +24,12 @@ from support.sql import CLOSE, build_requests
 from support.websocket import HranaSocket
 
 CASES = [
-    Case(bug=304, flags="--recovered-copy", expected_failure="."),
-    Case(bug=304, flags="--fork", expected_failure="."),
-    Case(bug=304, flags="--websocket", expected_failure="."),
-    Case(bug=304, flags="--previous-release", expected_failure="."),
-    Case(bug=304, flags="--after-retention", expected_failure="."),
+    Case(bug=304, flags="--recovered-copy"),
+    Case(bug=304, flags="--websocket"),
+    Case(bug=304, flags="--previous-release"),
+    # A key is promised for one tenant and 10 minutes.
+    Case(bug=304, flags="--fork", expected_failure="expected at most 1 row"),
+    Case(bug=304, flags="--after-retention", expected_failure="expected at most 1 row"),
 ]
 INSERT = "INSERT INTO t(value) VALUES ('payment')"
 KEY_HEADER = {"Idempotency-Key": "payment-1"}

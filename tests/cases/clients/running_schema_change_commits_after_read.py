@@ -17,7 +17,7 @@ if sys.executable != os.environ["CLIENT_PYTHON"]:
     os.execv(os.environ["CLIENT_PYTHON"], [os.environ["CLIENT_PYTHON"], *sys.argv])
 import pagefill
 
-CASES = [Case(bug=299, expected_failure=".")]
+CASES = [Case(bug=299)]
 RESOURCES = Resources(seconds=80, cores=1)
 DRIVER_TIMEOUT, STATEMENT_SECONDS = 2, 12
 COUNT_EFFECTS = "SELECT (SELECT count(*) FROM sqlite_schema WHERE name = 'totals') + (SELECT count(*) FROM t)"

@@ -18,7 +18,7 @@ from support.http_relay import DelayedRequest, HttpRelay, hold_connection
 from support.processes import build_faketime_environment
 from support.tenant import start_group
 
-CASES = [Case(bug=302, expected_failure="."), Case(bug=302, flags="--owner-clock", expected_failure=".")]
+CASES = [Case(bug=302), Case(bug=302, flags="--owner-clock")]
 
 
 def check_payment(cluster: Cluster, is_control: bool) -> str:

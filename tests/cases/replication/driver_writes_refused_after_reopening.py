@@ -13,7 +13,7 @@ from harness import BugFound, Case, Cluster, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.http import build_pipeline, send_http
 
-CASES = [Case(bug=400, expected_failure=".")]
+CASES = [Case(bug=400)]
 CLIENT_PROGRAM = """
 import sys, pagefill
 try:

@@ -17,7 +17,7 @@ from support.cluster import SMALL_SERVER_FLAGS, create_tenant, wait_for_members
 from support.http import Response, build_pipeline, send_http
 from support.peer_relay import PeerRelay
 
-CASES = [Case(bug=296, flags="--round-trip-ms 70", expected_failure=".")]
+CASES = [Case(bug=296, flags="--round-trip-ms 70")]
 RESOURCES = Resources(seconds=110, cores=1)
 ROUND_TRIP_MS = float(sys.argv[sys.argv.index("--round-trip-ms") + 1]) if "--round-trip-ms" in sys.argv else 30
 SERVER_COUNT, WRITES_PER_TRIAL, MAX_SECONDS = 4, 100, 90

@@ -16,12 +16,12 @@ from support.driver_programs import start_driver
 from support.http import get_address
 from support.http_relay import HttpRelay, HttpRequest, HttpResponse
 
-CASES = [Case(bug=311, expected_failure="."), Case(bug=311, flags="--recreate", expected_failure=".")]
+CASES = [Case(bug=311), Case(bug=311, flags="--recreate")]
 
 
 def check_transaction(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--no-fsync", "--worker-threads", 2)
-    binary = BINARY if is_control else os.environ["PAGEFILL_0FDCA77_BINARY"]
+    binary = BINARY if is_control else os.environ["PAGEFILL_PREVIOUS_BINARY"]
     servers = [cluster.start_server(f"s{index}", *SMALL_SERVER_FLAGS, binary=binary) for index in (1, 2, 3)]
     wait_for_members(cluster, servers)
     create_tenant(cluster, "app")

@@ -8,14 +8,14 @@ import type { Knex } from "knex";
 import { authToken, url } from "./harness.js";
 import { type Fault, injectFault, openEmptyTenant, openTenant } from "./knex-support.js";
 
-/** For each fault: the code of a request that may commit, that of another, and whether it runs. */
-const FAULTS: [Fault, string, string, boolean][] = [
-  ["lost request", "OUTCOME_UNKNOWN", "UNAVAILABLE", false],
-  ["lost response", "OUTCOME_UNKNOWN", "UNAVAILABLE", true],
-  ["proxy error", "OUTCOME_UNKNOWN", "UNAVAILABLE", true],
-  ["JSON proxy error", "OUTCOME_UNKNOWN", "UNAVAILABLE", true],
-  ["refusal", "OVERLOADED", "OVERLOADED", false],
-  ["no listener", "UNAVAILABLE", "UNAVAILABLE", false],
+/** For each fault: the code of a request that fails, and whether a write runs, which hides the fault. */
+const FAULTS: [Fault, string, boolean][] = [
+  ["lost request", "UNAVAILABLE", false],
+  ["lost response", "UNAVAILABLE", true],
+  ["proxy error", "UNAVAILABLE", true],
+  ["JSON proxy error", "UNAVAILABLE", true],
+  ["refusal", "OVERLOADED", false],
+  ["no listener", "UNAVAILABLE", false],
 ];
 let database: Knex;
 
@@ -43,25 +43,25 @@ async function assertStoredNames(...expectedNames: string[]): Promise<void> {
   assert.deepEqual(names, [...expectedNames, "later", "last"]);
 }
 
-for (const [fault, commitCode, otherCode, isApplied] of FAULTS) {
+for (const [fault, otherCode, isApplied] of FAULTS) {
+  const assertOutcome = (write: PromiseLike<unknown>): PromiseLike<unknown> =>
+    isApplied ? write : assert.rejects(async () => write, { code: otherCode });
+
   test(`${fault} outside a transaction`, async () => {
     injectFault("select", fault);
     await assert.rejects(database("t"), { code: otherCode });
     injectFault("alone", fault);
-    await assert.rejects(insertRow(database, "alone"), { code: commitCode });
+    await assertOutcome(insertRow(database, "alone"));
     await assertStoredNames(...(isApplied ? ["alone"] : []));
   });
 
   test(`${fault} at COMMIT`, async () => {
     injectFault("COMMIT", fault);
-    await assert.rejects(
-      database.transaction((trx) => insertRow(trx, "a")),
-      { code: commitCode },
-    );
+    await assertOutcome(database.transaction((trx) => insertRow(trx, "a")));
     const transaction = await database.transaction();
     await insertRow(transaction, "b");
     injectFault("COMMIT", fault);
-    await assert.rejects(transaction.commit(), { code: commitCode });
+    await assertOutcome(transaction.commit());
     await assertStoredNames(...(isApplied ? ["a", "b"] : []));
   });
 
@@ -156,7 +156,23 @@ test("the pragmas of afterCreate outlast a failed request", async (context) => {
   await assert.rejects(insertRow(reader, "a"), { code: "SQLITE_READONLY" });
 });
 
-test("a silent server and a closed port give different codes", async (context) => {
+test("an unknown outcome is reported once no copy of the write can commit", async (context) => {
+  const client = openTenant({ connection: { url, authToken, timeoutMs: 1000 } });
+  context.after(() => client.destroy());
+  const sendRequest = globalThis.fetch;
+  const lateCopies: (() => Promise<Response>)[] = [];
+  const mock = context.mock.method(globalThis, "fetch", async (input: URL, init: RequestInit) => {
+    if (!init.body) return sendRequest(input, init);
+    lateCopies.push(() => sendRequest(input, { ...init, signal: null }));
+    return new Response("<html>Forbidden</html>", { status: 403 });
+  });
+  await assert.rejects(insertRow(client, "late"), { code: "OUTCOME_UNKNOWN" });
+  mock.mock.restore();
+  assert.equal((await lateCopies[0]!()).headers.get("pagefill-key-refused"), "undecided");
+  await assertStoredNames();
+});
+
+test("a write to a silent server or a closed port is not sent", async (context) => {
   const server = createServer((socket) => context.after(() => socket.destroy())).listen(
     0,
     "127.0.0.1",
@@ -165,7 +181,7 @@ test("a silent server and a closed port give different codes", async (context) =
   const silentUrl = `http://127.0.0.1:${(server.address() as AddressInfo).port}/t/acme/`;
   const client = openTenant({ connection: { url: silentUrl, timeoutMs: 200 } });
   context.after(() => client.destroy());
-  await assert.rejects(insertRow(client, "a"), { code: "OUTCOME_UNKNOWN" });
+  await assert.rejects(insertRow(client, "a"), { code: "UNAVAILABLE" });
   server.close();
   const otherClient = openTenant({ connection: { url: process.argv[2] } });
   context.after(() => otherClient.destroy());

@@ -27,7 +27,7 @@ const MAX_HEDGE_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyKind {
-    /// Only the header `Idempotency-Key`, as with curl.
+    /// An application's key, with the deadline and the epoch that a proxy adds.
     Opaque,
     /// With an origin, as from the client core.
     Timed,
@@ -43,7 +43,8 @@ pub struct KeyedClient {
 struct Copies<'a> {
     cluster: &'a Arc<Cluster>,
     request: HttpRequest,
-    origin: Option<KeyOrigin>,
+    origin: KeyOrigin,
+    is_timed: bool,
     timeout: Duration,
     deadline: Instant,
 }
@@ -55,13 +56,18 @@ impl Copies<'_> {
         kind: &'static str,
     ) -> impl Future<Output = (&'static str, Result<Bytes, Failure>)> + use<> {
         let (cluster, mut request) = (self.cluster.clone(), self.request.clone());
-        if let Some(KeyOrigin { time_ms, position }) = self.origin {
-            let deadline_ms = time_ms + self.timeout.as_millis() as u64;
+        let KeyOrigin { time_ms, position } = self.origin;
+        let deadline_ms = time_ms + self.timeout.as_millis() as u64;
+        if self.is_timed {
             let mut attempt = format!("{kind}; time={time_ms}; deadline={deadline_ms}");
             attempt.extend(position.map(|(epoch, txid)| format!("; position={epoch}.{txid}")));
             request.headers.push(("pagefill-attempt", attempt));
+        } else {
+            (request.headers).push(("pagefill-deadline", deadline_ms.to_string()));
+            (request.headers)
+                .extend(position.map(|(epoch, _)| ("pagefill-epoch", epoch.to_string())));
         }
-        let end = match kind == "settle" || self.origin.is_none() {
+        let end = match kind == "settle" || !self.is_timed {
             true => self.deadline + MAX_CLOCK_ERROR,
             false => self.deadline,
         };
@@ -70,7 +76,7 @@ impl Copies<'_> {
         // Without a fault, a disconnect could end a transaction.
         request.timeout = (request.closes_new_stream && draw_chance(0.1))
             .then(|| draw_duration(Duration::from_millis(30)));
-        let is_late = self.origin.is_some() && draw_chance(0.15);
+        let is_late = self.is_timed && draw_chance(0.15);
         let task = tokio::spawn(async move {
             if is_late {
                 sleep(MAX_DELIVERY_DELAY.mul_f64(fastrand::f64().powi(3))).await;
@@ -92,7 +98,7 @@ impl Copies<'_> {
 
     /// Follows the rules of `docs/http-api.md` for a client that hedges.
     async fn find_outcome(&self) -> Result<Bytes, Failure> {
-        let (is_timed, deadline) = (self.origin.is_some(), self.deadline);
+        let (is_timed, deadline) = (self.is_timed, self.deadline);
         let max_hedge_delay = Duration::from_millis(choose(&[5, 50, 1000]));
         let mut copies = FuturesUnordered::from_iter([self.send_copy("first")]);
         let (mut has_repeat, mut has_unknown_copy, mut next_kind) = (false, false, "repeat");
@@ -155,24 +161,16 @@ impl KeyedClient {
         tenant: &TenantName,
         mut request: HttpRequest,
     ) -> Result<Bytes, Failure> {
-        let origin = match self.kind {
-            KeyKind::Opaque => None,
-            KeyKind::Timed => {
-                let (name, server) = (
-                    tenant.clone(),
-                    self.cluster.find_server(self.cluster.draw_host_index()),
-                );
-                let server = server.ok_or(Failure::ConnectionLost)?;
-                let origin = server.run(|node| async move { node.get_key_origin(&name) });
-                Some(origin.await.ok_or(Failure::ConnectionLost)?)
-            }
-        };
+        let (name, is_timed) = (tenant.clone(), self.kind == KeyKind::Timed);
+        let server = self.cluster.find_server(self.cluster.draw_host_index());
+        let server = server.ok_or(Failure::ConnectionLost)?;
+        let origin = server.run(|node| async move { node.get_key_origin(&name) });
+        let origin = origin.await.ok_or(Failure::ConnectionLost)?;
         request.path = request.path.replace("/pipeline", "/keyed/pipeline");
         (request.headers).push(("idempotency-key", advance_counter().to_string()));
         // No request fails in a schedule without faults.
         let has_fault = has_recorded("server stop") || has_recorded("link impairment");
-        let is_abandoned =
-            has_fault && origin.is_some() && request.closes_new_stream && draw_chance(0.03);
+        let is_abandoned = has_fault && is_timed && request.closes_new_stream && draw_chance(0.03);
         let timeout = match is_abandoned {
             true => draw_duration(REQUEST_TIMEOUT / 2),
             false => REQUEST_TIMEOUT,
@@ -182,6 +180,7 @@ impl KeyedClient {
             cluster,
             request,
             origin,
+            is_timed,
             timeout,
             deadline: Instant::now() + timeout,
         };

@@ -305,8 +305,7 @@ impl Cluster {
         };
         // A write in flight may run in the new tenant, unless it has run in the deleted one.
         let is_pending = |operation: &&checker::Operation| {
-            // A copy with an opaque key has no deadline, so it can outlast its client's unknown outcome.
-            matches!(operation.outcome, Outcome::Unknown { settled_from: None })
+            operation.end == u64::MAX
                 && (operation.write.as_ref())
                     .is_some_and(|write| !contents.write_ids.contains(&write.id))
         };

@@ -24,7 +24,6 @@ use crate::{
     checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     client::{Failure, Rows, Stream, collect_rows},
     cluster::Server,
-    keyed::KeyKind,
     process::get_time,
     random::{choose, draw_chance},
     trace::{has_recorded, record_event},
@@ -275,8 +274,7 @@ impl Tenant {
         operation.outcome = match result {
             Ok(observation) => Outcome::Succeeded(observation),
             Err(failure) if failure.is_outcome_unknown() => Outcome::Unknown {
-                // A copy with an opaque key has no deadline, and may still be on its way.
-                settled_from: (key_kind != Some(KeyKind::Opaque)).then_some(operation.end),
+                settled_from: Some(operation.end),
             },
             Err(_) => Outcome::Failed,
         };

@@ -2,26 +2,30 @@
 //!
 //! Invariants:
 //!
-//! - While a copy that can commit may have run, every further copy has its key. Without a key there
-//!   is none, unless the baton is valid for only one.
+//! - Every copy that can commit has a key and a deadline, unless a proxy forwards it without one. It
+//!   then has no second copy, unless the baton is valid for only one.
 //! - An error says that the request has not run only if that holds for every copy.
 //! - Earlier copies stay open. Closing one would cancel it, and could lose its stream.
-//! - An unknown outcome under the client's own key is reported only once any read settles it.
+//! - An unknown outcome is reported only once any read settles it. A proxy leaves that to the driver
+//!   whose request it forwards.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use http_body_util::Full;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::exchange::Connected;
-use super::key::{Attempt, Key};
+use super::key::{Attempt, Key, KeySource};
 use super::server::Server;
+use super::settlement::RequestInDoubt;
+use super::tenant::Target;
 use super::watchdog::Watchdog;
 use super::{Router, Safety};
 use crate::Error;
@@ -38,6 +42,8 @@ const MIN_ROUND_DELAY: Duration = Duration::from_millis(10);
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(500);
 /// This long after a copy's deadline, it has passed on every server's reading of the store's clock.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
+
+type Renewal<'a> = BoxFuture<'a, Result<(), Failure>>;
 
 /// When to send the next copy.
 enum Trigger {
@@ -61,11 +67,6 @@ enum Step {
     Continue,
 }
 
-/// Returns whether the failure of a copy with a key holds for all copies.
-fn is_known_not_applied(failure: &Failure) -> bool {
-    matches!(failure.error.code(), "STREAM_EXPIRED" | "NOT_APPLIED")
-}
-
 pub(super) struct Delivery<'a> {
     router: &'a Router,
     request: &'a Request,
@@ -86,6 +87,8 @@ pub(super) struct Delivery<'a> {
     remedy_count: u32,
     /// Present if `deadline` is that of a schema change.
     watchdog: Option<Watchdog>,
+    /// Why the last renewal of the key's deadline has failed.
+    renewal_error: Option<Error>,
     /// Settles the request if it ends, or is dropped, with an unknown outcome.
     runtime: Option<Handle>,
 }
@@ -98,23 +101,13 @@ impl<'a> Delivery<'a> {
         safety: Safety,
         deadline: Instant,
     ) -> Self {
-        let key = match &safety.application_key {
-            _ if request.kind != RequestKind::Pipeline => None,
-            Some(text) => Some(Key::from_application(text.clone())),
-            None => safety
-                .needs_key
-                .then(|| router.tenant.create_key(&safety))
-                .flatten(),
-        };
         Self {
-            runtime: (key.as_ref().is_some_and(|key| !key.is_from_application()))
-                .then(Handle::current),
             router,
             request,
             body,
             safety,
             deadline,
-            key,
+            key: None,
             next_attempt: Attempt::First,
             has_sent_repeat: false,
             may_have_run: false,
@@ -124,31 +117,60 @@ impl<'a> Delivery<'a> {
             failure_count: 0,
             remedy_count: 0,
             watchdog: Watchdog::new(&router.config, deadline),
+            renewal_error: None,
+            runtime: None,
         }
     }
 
+    /// If the request may commit, its settlement is repeated until `deadline`.
     pub fn create_settlement(
         router: &'a Router,
-        request: &'a Request,
-        body: Bytes,
-        key: Key,
+        original: &'a RequestInDoubt,
         deadline: Instant,
     ) -> Self {
-        let mut delivery = Self::new(router, request, body, Safety::default(), deadline);
-        (delivery.key, delivery.next_attempt) = (Some(key), Attempt::Settle);
+        let safety = Safety {
+            may_commit: original.may_commit,
+            ..Safety::default()
+        };
+        let mut delivery = Self::new(
+            router,
+            &original.request,
+            original.body.clone(),
+            safety,
+            deadline,
+        );
+        (delivery.key, delivery.next_attempt) = (Some(original.key.clone()), Attempt::Settle);
+        (delivery.may_have_run, delivery.watchdog) = (true, None);
         delivery
+    }
+
+    /// Makes the next copy the first of a new key, or gives the application's key the present epoch.
+    pub fn create_key(&mut self) -> Result<(), Error> {
+        let key = self.router.create_key(&self.safety)?;
+        self.runtime = matches!(key.source, KeySource::Client { .. }).then(Handle::current);
+        (self.key, self.next_attempt, self.has_sent_repeat) = (Some(key), Attempt::First, false);
+        Ok(())
+    }
+
+    pub fn adopt_forwarded_key(&mut self) {
+        if let RequestKind::Pipeline | RequestKind::Cursor = self.request.kind
+            && let Some((key, attempt)) =
+                self.request.headers.as_deref().and_then(Key::from_headers)
+        {
+            (self.key, self.next_attempt) = (Some(key), attempt);
+        }
     }
 
     pub async fn run(mut self) -> Result<Reply, Failure> {
         match self.send_until_deadline().await {
-            Err(failure) if self.is_commit_in_doubt() && self.runtime.is_some() => {
+            Err(failure) if self.is_commit_in_doubt() => {
                 Box::pin(self.settle_commit(failure)).await
             }
             result => result,
         }
     }
 
-    async fn send_until_deadline(&mut self) -> Result<Reply, Failure> {
+    pub async fn send_until_deadline(&mut self) -> Result<Reply, Failure> {
         let result = timeout_at(self.deadline, self.send_copies()).await;
         let mut failure = match result {
             Ok(Ok(reply)) => {
@@ -161,40 +183,48 @@ impl<'a> Delivery<'a> {
         };
         // The application may have sent its key before.
         let is_key_refused = failure.remedy.is_some_and(Remedy::replaces_key)
-            && self.key.as_ref().is_some_and(Key::is_from_application);
+            && self.safety.application_key.is_some();
         failure.may_have_run = !self.is_known_not_run() || is_key_refused;
         Err(failure)
+    }
+
+    /// Returns the time after which no copy that was sent so far begins to commit.
+    fn get_commit_deadline(&self) -> Instant {
+        (self.watchdog).map_or(self.deadline, |watchdog| {
+            watchdog.get_deadline().min(self.deadline)
+        })
+    }
+
+    fn describe_doubt(&self) -> Option<RequestInDoubt> {
+        Some(RequestInDoubt {
+            request: self.request.clone(),
+            body: self.body.clone(),
+            key: self.key.clone()?,
+            may_commit: self.safety.may_commit,
+            expires_at: self.get_commit_deadline() + MAX_CLOCK_ERROR,
+        })
     }
 
     /// Returns the outcome of a commit that has ended in `failure`, or that failure once no copy
     /// can be applied after a read has shown it absent.
     async fn settle_commit(&mut self, failure: Failure) -> Result<Reply, Failure> {
-        let is_final = |failure: &Failure| {
-            failure.remedy == Some(Remedy::ReplaceObsoleteKey)
-                || failure.error.code() == "TENANT_NOT_FOUND"
-        };
-        if is_final(&failure) {
-            self.runtime = None;
-            return Err(failure);
-        }
-        // The copies of a schema change have no deadline to wait for.
-        let now = Instant::now();
-        let is_schema_change = (self.router.config).is_schema_change_timeout(self.deadline - now);
-        let deadline = if is_schema_change { now } else { self.deadline };
-        let (settled_at, body) = (deadline + MAX_CLOCK_ERROR, self.body.clone());
-        let key = self.key.clone().expect("a commit in doubt has a key");
-        let mut settlement =
-            Self::create_settlement(self.router, self.request, body, key, settled_at);
-        // A commit in doubt is repeated until its deadline.
-        (settlement.safety.may_commit, settlement.may_have_run) = (true, true);
-        let result = match settlement.send_until_deadline().await {
-            Ok(reply) => Ok(reply),
-            Err(last) if is_known_not_applied(&last) => Err(Failure::not_run(failure.error)),
-            Err(last) if is_final(&last) => Err(failure),
-            Err(_) => {
-                sleep_until(settled_at).await;
-                // The request's stream may still hold the write lock, which `drop` releases.
-                return Err(failure);
+        let original = self.describe_doubt().expect("a commit in doubt has a key");
+        let result = match original.key.source {
+            _ if failure.excludes_later_commit() => Err(failure),
+            KeySource::Client { .. } => {
+                match self.router.settle_key(&original, original.expires_at).await {
+                    Some(Ok(reply)) => Ok(reply),
+                    Some(Err(last)) if last.excludes_commit() => {
+                        Err(Failure::not_run(failure.error))
+                    }
+                    Some(Err(_)) => Err(failure),
+                    // The request's stream may still hold the write lock, which `drop` releases.
+                    None => return Err(failure),
+                }
+            }
+            _ => {
+                sleep_until(original.expires_at).await;
+                Err(failure)
             }
         };
         self.runtime = None;
@@ -213,7 +243,13 @@ impl<'a> Delivery<'a> {
                 self.router.config.seeds[0].origin
             ),
         };
-        Error::new("TIMEOUT", message)
+        let cause = (self.renewal_error.as_ref()).map_or(String::new(), |error| {
+            format!(
+                ", and it could not be extended for the schema change: {}",
+                error.message()
+            )
+        });
+        Error::new("TIMEOUT", message + &cause)
     }
 
     fn is_known_not_run(&self) -> bool {
@@ -222,12 +258,31 @@ impl<'a> Delivery<'a> {
 
     /// Returns whether another copy can find out what an earlier one has committed.
     fn is_commit_in_doubt(&self) -> bool {
-        self.safety.may_commit && self.key.is_some() && !self.is_known_not_run()
+        self.has_commit_deadline() && !self.is_known_not_run()
+    }
+
+    /// Returns whether the request can commit, and this delivery answers for the deadline of its copies.
+    fn has_commit_deadline(&self) -> bool {
+        self.safety.may_commit && self.key.is_some() && !self.request.is_forwarded
+    }
+
+    fn build_copy(&self, target: &Target) -> hyper::Request<Full<Bytes>> {
+        let (router, content) = (self.router, (self.request, self.body.clone()));
+        let mut copy =
+            router.build_http_request(target, content, self.key.is_some(), self.deadline);
+        if let Some(key) = &self.key {
+            // Nothing renews the deadline of a long request that cannot commit, and it needs none.
+            let deadline_ms = (self.safety.may_commit || self.watchdog.is_none())
+                .then(|| router.convert_deadline(self.get_commit_deadline()));
+            key.add_headers(copy.headers_mut(), self.next_attempt, deadline_ms);
+        }
+        copy
     }
 
     async fn send_copies(&mut self) -> Result<Reply, Failure> {
         let (router, request) = (self.router, self.request);
         let mut copies = FuturesUnordered::new();
+        let mut renewal: Option<Renewal> = None;
         let idle_socket = (router.select_target(&[]))
             .and_then(|target| Some((target.server.take_idle_socket()?, target)));
         let mut next_socket = match idle_socket {
@@ -241,10 +296,8 @@ impl<'a> Delivery<'a> {
                 connected = &mut next_socket => match connected {
                     Ok(connected) => {
                         let (server, attempt) = (connected.0.server.clone(), self.next_attempt);
-                        let key = self.key.as_ref().map(|key| (key, attempt));
-                        let content = (request.kind, self.body.clone());
-                        let http_request = router.build_http_request(&connected.0, content, key, self.deadline);
-                        let response = router.exchange(connected, http_request, request, key.is_some());
+                        let http_request = self.build_copy(&connected.0);
+                        let response = router.exchange(connected, http_request, request);
                         let step = self.record_copy(&server);
                         let sent = SentCopy { attempt, failure_count: self.failure_count };
                         copies.push(response.map(move |result| (result, server, sent)));
@@ -252,7 +305,11 @@ impl<'a> Delivery<'a> {
                     }
                     Err(error) => self.end_round(error),
                 },
-                () = Watchdog::wait_for_check(self.watchdog) => self.check_progress(),
+                Some(result) = OptionFuture::from(renewal.as_mut()) => {
+                    renewal = None;
+                    self.record_renewal(result)
+                }
+                () = Watchdog::wait_for_check(self.watchdog) => self.check_progress(&mut renewal),
             };
             match step {
                 Step::Finish(result) => return result,
@@ -262,18 +319,35 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    fn check_progress(&mut self) -> Step {
+    /// Starts a `renewal` of the key's deadline, unless one is in flight.
+    fn check_progress(&mut self, renewal: &mut Option<Renewal<'a>>) -> Step {
         // A load balancer with a shorter timeout would otherwise restart the statement all day.
-        let running_servers = match self.failure_count < MAX_FAILURE_COUNT {
-            true => &self.open_servers[..],
-            false => &[],
-        };
-        match (self.watchdog.as_mut())
-            .is_none_or(|watchdog| watchdog.check_progress(running_servers))
-        {
+        let may_be_running =
+            self.failure_count < MAX_FAILURE_COUNT && !self.open_servers.is_empty();
+        let (has_deadline, deadline) = (self.has_commit_deadline(), self.get_commit_deadline());
+        let watchdog = self
+            .watchdog
+            .as_mut()
+            .expect("only a watchdog is due for a check");
+        match &self.key {
+            _ if !may_be_running => {}
+            Some(key) if has_deadline => {
+                renewal.get_or_insert_with(|| self.router.renew_key(key, deadline));
+            }
+            _ => watchdog.ping_servers(&self.open_servers),
+        }
+        match watchdog.check_deadline() {
             true => Step::Continue,
             false => Step::Finish(Err(Failure::not_run(self.report_timeout()))),
         }
+    }
+
+    fn record_renewal(&mut self, result: Result<(), Failure>) -> Step {
+        self.renewal_error = result.err().map(|failure| failure.error);
+        if let (Some(watchdog), None) = (&mut self.watchdog, &self.renewal_error) {
+            watchdog.record_progress();
+        }
+        Step::Continue
     }
 
     fn prepare_copy(&self, trigger: Trigger) -> BoxFuture<'a, Result<Connected, Option<Error>>> {
@@ -302,7 +376,9 @@ impl<'a> Delivery<'a> {
         self.watchdog.iter_mut().for_each(Watchdog::record_copy);
         self.open_servers.push(server.clone());
         self.tried_servers.push(server.clone());
-        let may_hedge = self.key.is_some() || !self.safety.may_commit;
+        // Two copies of a cursor that has committed would compete for its rows.
+        let may_hedge = !self.safety.may_commit
+            || (self.key.is_some() && self.request.kind == RequestKind::Pipeline);
         Step::Send(
             match may_hedge && self.open_servers.len() < MAX_OPEN_COPY_COUNT {
                 true => Trigger::FailureOf(server.clone(), Duration::ZERO),
@@ -364,7 +440,7 @@ impl<'a> Delivery<'a> {
             Err(failure) => failure,
         };
         self.may_have_run |= failure.may_have_run;
-        if self.key.is_some() && is_known_not_applied(&failure) {
+        if self.key.is_some() && failure.excludes_commit() {
             self.may_have_run = false;
             self.open_servers.clear();
             return Step::Finish(Err(failure));
@@ -390,9 +466,9 @@ impl<'a> Delivery<'a> {
 
     /// While no copy can have run, the next one is the first of a new key.
     fn renew_unused_key(&mut self) {
-        if self.is_known_not_run() && self.runtime.is_some() {
-            self.key = self.router.tenant.create_key(&self.safety);
-            (self.next_attempt, self.has_sent_repeat) = (Attempt::First, false);
+        if self.is_known_not_run() && self.key.is_some() && !self.request.is_forwarded {
+            // After a failure, the next copy is a repeat under the same key.
+            _ = self.create_key();
         }
     }
 
@@ -425,6 +501,8 @@ impl<'a> Delivery<'a> {
             self.is_commit_in_doubt(),
         );
         let delay = match remedy {
+            // The driver applies these itself.
+            _ if self.request.is_forwarded && remedy != Remedy::DiscardRoute => return None,
             Remedy::Wait(delay) => {
                 // Each refusal costs an overloaded server a part of what the request would.
                 let factor = if is_in_doubt {
@@ -444,19 +522,10 @@ impl<'a> Delivery<'a> {
                 self.router.tenant.discard_route();
                 Duration::ZERO
             }
-            // Another server may know keys, or the tenant may move to one that does.
-            Remedy::OmitKey if is_in_doubt || self.next_attempt == Attempt::Settle => {
-                return Some(Step::Send(Trigger::Delay(Duration::ZERO)));
-            }
-            Remedy::OmitKey => {
-                self.router.tenant.suspend_keys();
-                (self.key, self.runtime) = (None, None);
-                Duration::ZERO
-            }
             // `renew_unused_key` has replaced the key if that is safe.
-            Remedy::ReplaceKey | Remedy::ReplaceObsoleteKey => {
-                (self.next_attempt == Attempt::First).then_some(Duration::ZERO)?
-            }
+            Remedy::ReplaceKey | Remedy::ReplaceObsoleteKey => (self.key.is_some()
+                && self.next_attempt == Attempt::First)
+                .then_some(Duration::ZERO)?,
         };
         Some(self.restart_after(delay))
     }
@@ -465,10 +534,10 @@ impl<'a> Delivery<'a> {
 impl Drop for Delivery<'_> {
     fn drop(&mut self) {
         if !self.is_known_not_run()
-            && let (Some(runtime), Some(key)) = (&self.runtime, self.key.take())
+            && let Some(runtime) = &self.runtime
+            && let Some(request) = self.describe_doubt()
         {
-            let (body, may_commit) = (self.body.clone(), self.safety.may_commit);
-            (self.router).abandon_request(runtime, self.request, body, key, may_commit);
+            self.router.abandon_request(runtime, request);
         }
     }
 }

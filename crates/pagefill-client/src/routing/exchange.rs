@@ -8,13 +8,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use http_body_util::Full;
 use hyper::Method;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, HeaderValue};
 use pagefill_hrana::route::ROUTE_HEADER;
 use pagefill_hrana::{CLIENT_HEADER, TIMEOUT_HEADER};
 use tokio::time::Instant;
 
 use super::Router;
-use super::key::{Attempt, Key, parse_position};
+use super::key::parse_position;
 use super::server::Server;
 use super::tenant::Target;
 use crate::Error;
@@ -79,21 +79,29 @@ impl Router {
     pub(super) fn build_http_request(
         &self,
         Target { endpoint, .. }: &Target,
-        (kind, body): (RequestKind, Bytes),
-        key: Option<(&Key, Attempt)>,
+        (request, body): (&Request, Bytes),
+        has_key: bool,
         deadline: Instant,
     ) -> hyper::Request<Full<Bytes>> {
-        let (method, path) = match kind {
-            RequestKind::Pipeline if key.is_some() => (Method::POST, &endpoint.keyed_path),
-            RequestKind::Pipeline => (Method::POST, &endpoint.pipeline_path),
+        let (method, path) = match request.kind {
+            RequestKind::Pipeline | RequestKind::Time => (Method::POST, &endpoint.pipeline_path),
+            RequestKind::Renewal => (Method::POST, &endpoint.renewal_path),
+            RequestKind::Cursor if has_key => (Method::POST, &endpoint.keyed_cursor_path),
             RequestKind::Cursor => (Method::POST, &endpoint.cursor_path),
             RequestKind::Heartbeat => (Method::POST, &endpoint.heartbeat_path),
             RequestKind::Dump => (Method::GET, &endpoint.dump_path),
         };
+        let is_empty_post = body.is_empty() && method == Method::POST;
+        let request_headers = request.headers.as_deref().cloned();
         let mut request = hyper::Request::new(Full::new(body));
+        *request.headers_mut() = request_headers.unwrap_or_default();
         (*request.method_mut(), *request.uri_mut()) = (method, path.clone());
         let (headers, timeout) = (request.headers_mut(), deadline - Instant::now());
         headers.reserve(8);
+        if is_empty_post {
+            // Some gateways refuse a POST without a length.
+            headers.insert(CONTENT_LENGTH, HeaderValue::from_static("0"));
+        }
         headers.insert(HOST, endpoint.host_header.clone());
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         headers.insert(ROUTE_HEADER, self.tenant.get_route_header());
@@ -105,11 +113,6 @@ impl Router {
         if let Some(authorization) = &self.config.authorization {
             headers.insert(AUTHORIZATION, authorization.clone());
         }
-        if let Some((key, attempt)) = key {
-            // No client waits out the deadline of a schema change to report an unknown outcome.
-            let is_schema_change = self.config.is_schema_change_timeout(timeout);
-            key.add_headers(headers, attempt, (!is_schema_change).then_some(timeout));
-        }
         request
     }
 
@@ -118,7 +121,6 @@ impl Router {
         (Target { server, .. }, socket): Connected,
         http_request: hyper::Request<Full<Bytes>>,
         request: &Request,
-        has_key: bool,
     ) -> Result<Reply, Failure> {
         let response = server
             .send_request(socket, http_request)
@@ -129,9 +131,10 @@ impl Router {
                 Failure::possibly_run(Error::new("UNAVAILABLE", message))
             })?;
         (self.tenant).learn_from_response(response.headers(), &self.servers, &self.config);
-        let mut result = decode_response(request, &response, has_key);
+        let position = parse_position(response.headers());
+        let mut result = decode_response(request, response);
         if let Ok(reply) = &mut result {
-            reply.epoch = parse_position(response.headers()).map(|(epoch, _)| epoch);
+            reply.epoch = position.map(|(epoch, _)| epoch);
         }
         // A server that names the tenant's route is not itself the cause.
         if result.as_ref().is_err_and(Failure::is_server_fault) && self.get_route_tag().is_none() {

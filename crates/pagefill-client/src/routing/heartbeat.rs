@@ -32,7 +32,7 @@ impl Drop for Heartbeats {
 
 impl Router {
     pub fn start_heartbeats(&self, baton: &str) -> Option<Heartbeats> {
-        if !can_send_heartbeats() || !self.tenant.has_keys() {
+        if !can_send_heartbeats() {
             return None;
         }
         let (router, baton, started_at) = (self.clone(), baton.to_owned(), Instant::now());

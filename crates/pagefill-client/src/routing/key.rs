@@ -1,17 +1,21 @@
 //! Idempotency keys, under which any number of copies of a request take effect once.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
+use pagefill_hrana::keys::{
+    ATTEMPT_HEADER, DEADLINE_HEADER, EPOCH_HEADER, KEY_HEADER, POSITION_HEADER,
+};
+use tokio::time::Instant;
 
-use super::Safety;
+use super::delivery::Delivery;
 use super::heartbeat::{HEARTBEAT_TIMEOUT, can_send_heartbeats};
+use super::{Router, Safety};
+use crate::Error;
+use crate::codec::Failure;
+use crate::request::Request;
 
-const KEY_HEADER: &str = "idempotency-key";
-const ATTEMPT_HEADER: &str = "pagefill-attempt";
-const TIME_HEADER: &str = "pagefill-time";
-const POSITION_HEADER: &str = "pagefill-position";
+/// An epoch of a tenant, and a txid in its log.
+pub(super) type Position = (u64, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Attempt {
@@ -21,70 +25,74 @@ pub(super) enum Attempt {
     Settle,
 }
 
+impl Attempt {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::First => "first",
+            Self::Repeat => "repeat",
+            Self::Settle => "settle",
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) enum KeySource {
+    /// This client has made the key. `parameters` has the time and the position before which no copy
+    /// can have committed.
+    Client { parameters: String },
+    /// The application may repeat its key later, so it is never settled. It does not run in a tenant
+    /// that was created or restored after `epoch`.
+    Application { epoch: Option<u64> },
+    /// A driver behind this proxy has made the key, and settles it. `parameters` is absent if the key is not timed.
+    Driver { parameters: Option<String> },
+}
+
 #[derive(Clone)]
 pub(super) struct Key {
-    text: HeaderValue,
-    /// The time and the position before which no copy can have committed. An application's own key
-    /// has none: servers keep it for longer, and any read settles it.
-    bounds: Option<String>,
-    /// The store's clock minus this host's.
-    offset_ms: i64,
+    pub text: HeaderValue,
+    pub source: KeySource,
 }
 
 impl Key {
-    pub fn from_application(text: HeaderValue) -> Self {
-        Self {
-            text,
-            bounds: None,
-            offset_ms: 0,
-        }
+    /// Returns the key in the `headers` of a forwarded request, and the kind of that copy.
+    pub fn from_headers(headers: &HeaderMap) -> Option<(Self, Attempt)> {
+        let text = headers.get(KEY_HEADER)?.clone();
+        let value = (headers.get(ATTEMPT_HEADER)).and_then(|value| value.to_str().ok());
+        let split_attempt =
+            |attempt: Attempt| Some((attempt, value?.strip_prefix(attempt.get_name())?.to_owned()));
+        let attempts = [Attempt::First, Attempt::Repeat, Attempt::Settle];
+        let (attempt, parameters) = attempts.into_iter().find_map(split_attempt).unzip();
+        let source = KeySource::Driver { parameters };
+        Some((Self { text, source }, attempt.unwrap_or(Attempt::Repeat)))
     }
 
-    pub fn is_from_application(&self) -> bool {
-        self.bounds.is_none()
-    }
-
-    /// The copy does not begin to commit after `timeout`, however late it arrives. Without one, a
-    /// read settles it as it does a request without a key.
-    pub fn add_headers(
-        &self,
-        headers: &mut HeaderMap,
-        attempt: Attempt,
-        timeout: Option<Duration>,
-    ) {
+    /// The copy does not begin to commit after `deadline_ms`, however late it arrives.
+    pub fn add_headers(&self, headers: &mut HeaderMap, attempt: Attempt, deadline_ms: Option<u64>) {
         headers.insert(KEY_HEADER, self.text.clone());
-        if let Some(bounds) = &self.bounds {
-            let word = match attempt {
-                Attempt::First => "first",
-                Attempt::Repeat => "repeat",
-                Attempt::Settle => "settle",
-            };
-            let mut text = [word, bounds].concat();
-            if let Some(timeout) = timeout {
-                let deadline_ms = (get_unix_time_ms().saturating_add(self.offset_ms))
-                    .saturating_add(timeout.as_millis().try_into().unwrap_or(i64::MAX));
-                text += &format!("; deadline={deadline_ms}");
+        let name = attempt.get_name();
+        let text = match (&self.source, deadline_ms) {
+            (KeySource::Client { parameters }, Some(deadline_ms)) => {
+                format!("{name}{parameters}; deadline={deadline_ms}")
             }
-            let value = HeaderValue::try_from(text);
-            headers.insert(ATTEMPT_HEADER, value.expect("each part is a header value"));
-        }
+            (KeySource::Client { parameters }, None) => [name, parameters].concat(),
+            (KeySource::Driver { parameters }, _) => match parameters {
+                Some(parameters) => [name, parameters].concat(),
+                None => return,
+            },
+            (KeySource::Application { epoch }, _) => {
+                for (name, value) in [(DEADLINE_HEADER, deadline_ms), (EPOCH_HEADER, *epoch)] {
+                    value.map(|value| headers.insert(name, value.into()));
+                }
+                return;
+            }
+        };
+        let value = HeaderValue::try_from(text);
+        headers.insert(ATTEMPT_HEADER, value.expect("each part is a header value"));
     }
 }
 
-/// The store's clock and the tenant's log, as of the latest response.
-#[derive(Clone, Default)]
-pub(super) struct KeyClock {
-    offset_ms: i64,
-    /// An epoch and a txid.
-    position: Option<(u64, u64)>,
-}
-
-fn get_unix_time_ms() -> i64 {
-    (SystemTime::now().duration_since(UNIX_EPOCH)).map_or(0, |time| time.as_millis() as i64)
-}
-
-/// Returns the epoch and the txid in the headers of a keyed request's response.
-pub(super) fn parse_position(headers: &HeaderMap) -> Option<(u64, u64)> {
+/// Returns the position in the headers of a response.
+pub(super) fn parse_position(headers: &HeaderMap) -> Option<Position> {
     let (epoch, txid) = headers
         .get(POSITION_HEADER)?
         .to_str()
@@ -93,39 +101,68 @@ pub(super) fn parse_position(headers: &HeaderMap) -> Option<(u64, u64)> {
     epoch.parse().ok().zip(txid.parse().ok())
 }
 
-impl KeyClock {
-    pub fn learn_from_response(&mut self, headers: &HeaderMap) {
-        let get_text = |name| headers.get(name)?.to_str().ok();
-        if let Some(time_ms) = get_text(TIME_HEADER).and_then(|text| text.parse::<i64>().ok()) {
-            self.offset_ms = time_ms.saturating_sub(get_unix_time_ms());
-            self.position = parse_position(headers);
-        }
+impl Router {
+    /// Fetches what the key of a request with `safety` needs, unless an earlier response has had it.
+    pub(super) async fn fetch_key_origin(
+        &self,
+        safety: &Safety,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        // An application's key has no time, so only an epoch binds it to its tenant.
+        let request = match safety.application_key {
+            Some(_) if self.tenant.lock_state().position.is_none() => {
+                Request::pipeline(Vec::new()).map_err(Failure::not_run)?
+            }
+            _ if self.tenant.clock.get_time_ms().is_none() => Request::time(),
+            _ => return Ok(()),
+        };
+        let body = request.encode_body(None);
+        let delivery = Delivery::new(self, &request, body, Safety::default(), deadline);
+        let result = Box::pin(delivery.run()).await;
+        result
+            .map(drop)
+            .map_err(|failure| Failure::not_run(failure.error))
     }
 
-    /// A generator in the process would give the children of a `fork` the same keys.
-    ///
     /// `safety.stream_epoch` replaces the position's epoch. Servers refuse the key if the tenant was created after it.
-    pub fn create_key(&self, safety: &Safety) -> Option<Key> {
+    pub(super) fn create_key(&self, safety: &Safety) -> Result<Key, Error> {
+        let time_ms = (self.tenant.clock.get_time_ms()).ok_or_else(|| {
+            Error::new("HTTP_ERROR", "no response has had the header Pagefill-Time")
+        })?;
+        let (epoch, txid) = self.tenant.lock_state().position.unzip();
+        if let Some(text) = safety.application_key.clone() {
+            let epoch = self.limits.epoch.or(epoch);
+            let source = KeySource::Application { epoch };
+            return Ok(Key { text, source });
+        }
+        // A generator in the process would give the children of a `fork` the same keys.
         let mut bytes = [0; 16];
-        getrandom::fill(&mut bytes).ok()?;
-        let time_ms = get_unix_time_ms().saturating_add(self.offset_ms);
-        let (epoch, txid) = self.position.unzip();
-        let mut bounds = match safety.stream_epoch.or(epoch) {
+        getrandom::fill(&mut bytes).map_err(|error| {
+            Error::new(
+                "INTERNAL",
+                format!("cannot generate an idempotency key: {error}"),
+            )
+        })?;
+        let mut parameters = match safety.stream_epoch.or(epoch) {
             Some(epoch) => format!("; time={time_ms}; position={epoch}.{}", txid.unwrap_or(0)),
             None => format!("; time={time_ms}"),
         };
         if let Some(baton) = &safety.replayed_baton {
-            bounds += &format!("; replay={}", baton.to_str().ok()?);
+            parameters += &format!("; replay={}", String::from_utf8_lossy(baton.as_bytes()));
         }
         if can_send_heartbeats() {
-            bounds += &format!("; heartbeat={}", HEARTBEAT_TIMEOUT.as_millis());
+            parameters += &format!("; heartbeat={}", HEARTBEAT_TIMEOUT.as_millis());
         }
-        Some(Key {
-            text: format!("{:032x}", u128::from_le_bytes(bytes))
-                .try_into()
-                .ok()?,
-            bounds: Some(bounds),
-            offset_ms: self.offset_ms,
+        let text = HeaderValue::try_from(format!("{:032x}", u128::from_le_bytes(bytes)));
+        Ok(Key {
+            text: text.expect("the text has only hexadecimal digits"),
+            source: KeySource::Client { parameters },
         })
+    }
+
+    /// Returns the store's time of a copy's `deadline`, or the sender's limit if that is earlier.
+    pub(super) fn convert_deadline(&self, deadline: Instant) -> u64 {
+        let deadline_ms = self.tenant.clock.convert_instant(deadline);
+        deadline_ms.min(self.limits.deadline_ms.unwrap_or(u64::MAX))
     }
 }

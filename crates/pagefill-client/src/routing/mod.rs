@@ -1,5 +1,6 @@
 //! Selects the server of each request, and sends copies to others where that is safe.
 
+mod clock;
 mod delivery;
 mod exchange;
 mod heartbeat;
@@ -19,6 +20,7 @@ use futures_util::future::BoxFuture;
 use hyper::header::HeaderValue;
 use tokio::time::Instant;
 
+use self::clock::StoreClock;
 use self::delivery::Delivery;
 pub(crate) use self::heartbeat::Heartbeats;
 use self::server::Server;
@@ -26,7 +28,7 @@ use self::tenant::{Target, Tenant};
 use crate::Config;
 use crate::codec::{Failure, Reply};
 use crate::config::{Endpoint, Origin};
-use crate::request::Request;
+use crate::request::{Request, RequestKind};
 use crate::transport::Transport;
 
 /// Beyond this many servers or tenants, the client forgets those that nothing uses.
@@ -50,6 +52,15 @@ pub(crate) struct Safety {
     pub replayed_baton: Option<HeaderValue>,
 }
 
+/// What the client of a proxy has demanded of its request, on the store's clock and in the tenant's log.
+#[derive(Clone, Copy, Default)]
+pub struct SenderLimits {
+    /// Its `Pagefill-Deadline`.
+    pub deadline_ms: Option<u64>,
+    /// Its `Pagefill-Epoch`.
+    pub epoch: Option<u64>,
+}
+
 /// A configuration's URLs, and whether it uses only those.
 type TenantKey = (Arc<str>, bool);
 
@@ -59,6 +70,8 @@ pub(crate) struct Servers {
     transport: Arc<Transport>,
     servers: Mutex<HashMap<Origin, Arc<Server>>>,
     tenants: Mutex<HashMap<TenantKey, Arc<Tenant>>>,
+    /// By the first seed of a configuration, so the tenants of one cluster share theirs.
+    clocks: Mutex<HashMap<Origin, Arc<StoreClock>>>,
     retry_debt: AtomicU32,
 }
 
@@ -113,6 +126,7 @@ pub(crate) struct Router {
     servers: Arc<Servers>,
     tenant: Arc<Tenant>,
     pub config: Config,
+    pub limits: SenderLimits,
     /// It is random, which spreads the connections that have no route.
     first_seed_index: usize,
 }
@@ -121,8 +135,18 @@ impl Router {
     pub fn new(servers: Arc<Servers>, config: Config) -> Self {
         let key = (config.urls.clone(), config.uses_seeds_only);
         let is_needed = |tenant: &Tenant| !tenant.lock_state().unsettled_requests.is_empty();
+        let create_tenant = || {
+            let origin = &config.seeds[0].origin;
+            Tenant::new(get_or_insert(
+                &servers.clocks,
+                origin,
+                |_| false,
+                StoreClock::default,
+            ))
+        };
         Self {
-            tenant: get_or_insert(&servers.tenants, &key, is_needed, Tenant::default),
+            tenant: get_or_insert(&servers.tenants, &key, is_needed, create_tenant),
+            limits: SenderLimits::default(),
             servers,
             first_seed_index: fastrand::usize(..config.seeds.len()),
             config,
@@ -146,10 +170,23 @@ impl Router {
     ) -> BoxFuture<'a, Result<Reply, Failure>> {
         let body = request.encode_body(baton);
         Box::pin(async move {
-            self.settle_abandoned_requests(deadline).await?;
-            Delivery::new(self, request, body, safety, deadline)
-                .run()
-                .await
+            // A driver behind this proxy settles its own writes, and its heartbeats must not wait.
+            if !request.is_forwarded {
+                self.settle_abandoned_requests(deadline).await?;
+            }
+            let needs_key = match request.kind {
+                RequestKind::Pipeline => safety.needs_key || safety.application_key.is_some(),
+                // A repeat of a cursor cannot return the rows that an earlier copy has begun to read.
+                _ => safety.may_commit,
+            };
+            let mut delivery = Delivery::new(self, request, body, safety.clone(), deadline);
+            if request.is_forwarded {
+                delivery.adopt_forwarded_key();
+            } else if needs_key {
+                self.fetch_key_origin(&safety, deadline).await?;
+                delivery.create_key().map_err(Failure::not_run)?;
+            }
+            delivery.run().await
         })
     }
 }

@@ -1,7 +1,9 @@
-//! Decides keyed requests that their callers have stopped waiting for.
+//! Decides keyed requests whose outcome is in doubt.
 //!
 //! Before its deadline no read settles a keyed request, so a late copy could commit after the
-//! application has cancelled it and looked for its effect. Every later request of the client to that tenant waits for the settlement.
+//! application has looked for its effect. Only two things exclude that: a definite answer of the
+//! tenant's owner, and the end of the deadline. If the caller has stopped waiting for the request,
+//! every later request of the client to that tenant waits for one of them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,101 +11,110 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Router;
 use super::delivery::Delivery;
 use super::key::Key;
-use crate::codec::{Failure, Remedy};
+use crate::codec::{Failure, Reply};
 use crate::request::Request;
-use crate::{Config, Error, ErrorKind};
+use crate::{Config, Error};
 
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
-/// No copy is this long on its way, so a settlement that keeps failing blocks requests no longer.
-const MAX_UNSETTLED_DURATION: Duration = Duration::from_secs(600);
+
+/// A request of which a copy may have run, or may still be on its way.
+#[derive(Clone)]
+pub(super) struct RequestInDoubt {
+    pub request: Request,
+    pub body: Bytes,
+    pub key: Key,
+    pub may_commit: bool,
+    /// From then on, the deadline of every copy has passed on every server.
+    pub expires_at: Instant,
+}
 
 pub(super) struct UnsettledRequest {
     /// Has the token of the original request.
     config: Config,
-    request: Request,
-    body: Bytes,
-    key: Key,
-    abandoned_at: Instant,
+    request: RequestInDoubt,
     /// Locked during an attempt. If each waiting request made its own, timeouts would multiply the load.
     is_settled: Mutex<bool>,
 }
 
 impl Router {
-    /// Settles the request in the background, which also releases its stream's write lock.
-    pub(super) fn abandon_request(
+    /// Returns the owner's definite answer, or `None` once `deadline` has passed without one.
+    pub(super) async fn settle_key(
         &self,
-        runtime: &Handle,
-        request: &Request,
-        body: Bytes,
-        key: Key,
-        may_commit: bool,
-    ) {
+        request: &RequestInDoubt,
+        deadline: Instant,
+    ) -> Option<Result<Reply, Failure>> {
+        let mut settlement = Delivery::create_settlement(self, request, deadline);
+        match settlement.send_until_deadline().await {
+            Err(failure) if !failure.excludes_later_commit() => {
+                sleep_until(deadline).await;
+                None
+            }
+            result => Some(result),
+        }
+    }
+
+    /// Settles the request in the background, which also releases its stream's write lock.
+    pub(super) fn abandon_request(&self, runtime: &Handle, mut request: RequestInDoubt) {
+        let (router, deadline) = (self.clone(), Instant::now() + BACKGROUND_TIMEOUT);
+        request.may_commit &= Instant::now() < request.expires_at;
+        if !request.may_commit {
+            runtime.spawn(async move {
+                let mut settlement = Delivery::create_settlement(&router, &request, deadline);
+                settlement.send_until_deadline().await.is_ok()
+            });
+            return;
+        }
         let unsettled = Arc::new(UnsettledRequest {
             config: self.config.clone(),
-            request: request.clone(),
-            body,
-            key,
-            abandoned_at: Instant::now(),
+            request,
             is_settled: Mutex::default(),
         });
-        if may_commit {
-            (self.tenant.lock_state().unsettled_requests).push(unsettled.clone());
-        }
-        let (router, deadline) = (self.clone(), Instant::now() + BACKGROUND_TIMEOUT);
-        runtime.spawn(async move { router.settle_request(&unsettled, deadline).await.is_ok() });
+        (self.tenant.lock_state().unsettled_requests).push(unsettled.clone());
+        runtime.spawn(async move {
+            let deadline = unsettled.request.expires_at;
+            router.settle_request(&unsettled, deadline).await
+        });
     }
 
     pub(super) async fn settle_abandoned_requests(&self, deadline: Instant) -> Result<(), Failure> {
         let requests = self.tenant.lock_state().unsettled_requests.clone();
         for unsettled in requests {
-            Box::pin(self.settle_request(&unsettled, deadline)).await?;
+            if !Box::pin(self.settle_request(&unsettled, deadline)).await {
+                let message = format!(
+                    "the outcome of an earlier write to the tenant is still unknown: the timeout is {:?}",
+                    self.config.timeout
+                );
+                return Err(Failure::not_run(Error::new("TIMEOUT", message)));
+            }
         }
         Ok(())
     }
 
-    async fn settle_request(
-        &self,
-        unsettled: &Arc<UnsettledRequest>,
-        deadline: Instant,
-    ) -> Result<(), Failure> {
-        let Ok(mut is_settled) = timeout_at(deadline, unsettled.is_settled.lock()).await else {
-            let message = format!(
-                "the outcome of an earlier write to the tenant is still unknown: the timeout is {:?}",
-                self.config.timeout
-            );
-            return Err(Failure::not_run(Error::new("TIMEOUT", message)));
-        };
-        if *is_settled {
-            return Ok(());
-        }
+    /// Returns whether `unsettled` can no longer commit. It takes until `deadline` at most.
+    async fn settle_request(&self, unsettled: &Arc<UnsettledRequest>, deadline: Instant) -> bool {
+        let expires_at = unsettled.request.expires_at;
+        let deadline = deadline.min(expires_at);
         let router = Self {
             config: unsettled.config.clone(),
             ..self.clone()
         };
-        let (body, key) = (unsettled.body.clone(), unsettled.key.clone());
-        let delivery =
-            Delivery::create_settlement(&router, &unsettled.request, body, key, deadline);
-        match delivery.run().await {
-            // After any other error, as for an expired token or key, no later attempt can succeed.
-            Err(Failure { error, remedy, .. })
-                if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Timeout)
-                    && unsettled.abandoned_at.elapsed() < MAX_UNSETTLED_DURATION
-                    && !remedy.is_some_and(|remedy| {
-                        remedy == Remedy::OmitKey || remedy.replaces_key()
-                    }) =>
-            {
-                return Err(Failure::not_run(error));
+        let settle = async {
+            let mut is_settled = unsettled.is_settled.lock().await;
+            if !*is_settled && Instant::now() < deadline {
+                *is_settled = (router.settle_key(&unsettled.request, deadline).await).is_some();
             }
-            _ => {}
+            *is_settled
+        };
+        let is_settled = timeout_at(deadline, settle).await == Ok(true) || deadline == expires_at;
+        if is_settled {
+            let mut state = self.tenant.lock_state();
+            (state.unsettled_requests).retain(|other| !Arc::ptr_eq(other, unsettled));
         }
-        *is_settled = true;
-        let mut state = self.tenant.lock_state();
-        (state.unsettled_requests).retain(|other| !Arc::ptr_eq(other, unsettled));
-        Ok(())
+        is_settled
     }
 }

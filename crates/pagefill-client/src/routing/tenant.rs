@@ -1,22 +1,18 @@
 //! What a client's connections to one tenant share: its route, its clock and its unsettled requests.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use pagefill_hrana::route::{NO_ROUTE, ROUTE_HEADER, Route, RouteTag};
-use tokio::time::Instant;
 
-use super::key::{Key, KeyClock};
+use super::clock::StoreClock;
+use super::key::{Position, parse_position};
 use super::server::{Observers, Server};
 use super::settlement::UnsettledRequest;
-use super::{Router, Safety, Servers};
+use super::{Router, Servers};
 use crate::Config;
 use crate::config::Endpoint;
-
-/// After a server has not known the keyed endpoint, requests omit their keys for this long.
-const KEY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A way to send a request.
 #[derive(Clone)]
@@ -48,17 +44,24 @@ struct KnownRoute {
 #[derive(Default)]
 pub(super) struct TenantState {
     route: Option<Arc<KnownRoute>>,
-    clock: KeyClock,
-    keys_refused_at: Option<Instant>,
+    /// As of the latest response.
+    pub position: Option<Position>,
     pub unsettled_requests: Vec<Arc<UnsettledRequest>>,
 }
 
-#[derive(Default)]
-pub(super) struct Tenant(Mutex<TenantState>);
+pub(super) struct Tenant {
+    state: Mutex<TenantState>,
+    pub clock: Arc<StoreClock>,
+}
 
 impl Tenant {
+    pub fn new(clock: Arc<StoreClock>) -> Self {
+        let state = Mutex::default();
+        Self { state, clock }
+    }
+
     pub fn lock_state(&self) -> MutexGuard<'_, TenantState> {
-        self.0.lock().unwrap()
+        self.state.lock().unwrap()
     }
 
     pub fn get_route_header(&self) -> HeaderValue {
@@ -71,23 +74,11 @@ impl Tenant {
         self.lock_state().route = None;
     }
 
-    /// Returns false while the tenant's servers are believed to predate keys.
-    pub fn has_keys(&self) -> bool {
-        (self.lock_state().keys_refused_at).is_none_or(|time| time.elapsed() >= KEY_RETRY_INTERVAL)
-    }
-
-    pub fn create_key(&self, safety: &Safety) -> Option<Key> {
-        let clock = self.has_keys().then(|| self.lock_state().clock.clone())?;
-        clock.create_key(safety)
-    }
-
-    pub fn suspend_keys(&self) {
-        self.lock_state().keys_refused_at = Some(Instant::now());
-    }
-
     /// The latest response decides, as its server has just heard from the tenant's owner.
     pub fn learn_from_response(&self, headers: &HeaderMap, servers: &Servers, config: &Config) {
-        self.lock_state().clock.learn_from_response(headers);
+        if self.clock.learn_from_response(headers) {
+            self.lock_state().position = parse_position(headers);
+        }
         let text = headers
             .get(ROUTE_HEADER)
             .and_then(|text| text.to_str().ok());

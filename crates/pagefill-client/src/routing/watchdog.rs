@@ -1,13 +1,23 @@
 //! Applies the ordinary timeout to the time in which no server is running a schema change.
+//!
+//! The end of that timeout is also the deadline of the request's key. It moves only while the owner
+//! confirms that a copy is running, and each renewal tells the owner its present value.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
+use pagefill_hrana::keys::Renewal;
 use tokio::time::{Instant, sleep_until};
 
+use super::delivery::Delivery;
+use super::key::Key;
 use super::server::Server;
+use super::{Router, Safety};
 use crate::Config;
+use crate::codec::Failure;
+use crate::request::Request;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,20 +51,52 @@ impl Watchdog {
         Box::pin(sleep_until(watchdog.checked_at + interval)).await
     }
 
+    pub fn get_deadline(&self) -> Instant {
+        self.running_at + self.timeout
+    }
+
     pub fn record_copy(&mut self) {
         self.copy_sent_at = Instant::now();
     }
 
-    /// Returns false once the request has timed out. `open_servers` have a copy, and are pinged.
-    pub fn check_progress(&mut self, open_servers: &[Arc<Server>]) -> bool {
-        self.checked_at = Instant::now();
+    pub fn record_progress(&mut self) {
+        self.running_at = Instant::now();
+    }
+
+    /// Counts it as progress if one of `open_servers`, which have a copy, answers pings.
+    pub fn ping_servers(&mut self, open_servers: &[Arc<Server>]) {
         open_servers.iter().for_each(Server::start_recovery);
         // A server that cannot run a copy holds it for a while before it says so.
         if self.copy_sent_at.elapsed() >= self.timeout / 3
             && (open_servers.iter()).any(|server| server.get_failure_time().is_none())
         {
-            self.running_at = self.checked_at;
+            self.record_progress();
         }
-        self.checked_at < self.running_at + self.timeout
+    }
+
+    /// Returns false once the request has timed out.
+    pub fn check_deadline(&mut self) -> bool {
+        self.checked_at = Instant::now();
+        self.checked_at < self.get_deadline()
+    }
+}
+
+impl Router {
+    /// Lets the running copy with `key` begin to commit until `deadline`. Fails if no copy is running.
+    pub(super) fn renew_key(
+        &self,
+        key: &Key,
+        deadline: Instant,
+    ) -> BoxFuture<'_, Result<(), Failure>> {
+        let deadline_ms = self.convert_deadline(deadline);
+        let request = Request::renewal(key.text.clone(), &Renewal { deadline_ms });
+        Box::pin(async move {
+            let (body, deadline) = (
+                request.encode_body(None),
+                Instant::now() + self.config.timeout / 3,
+            );
+            let delivery = Delivery::new(self, &request, body, Safety::default(), deadline);
+            delivery.run().await.map(drop)
+        })
     }
 }

@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{
-    IdempotencyRecord, KeyId, KeyLookup, KeyOutcome, MAX_KEY_TIME_LEAD_MS, RequestId, Txid,
+    IdempotencyRecord, KeyId, KeyLookup, KeyOutcome, MAX_KEY_TIME_LEAD_MS, RequestId, TenantName,
+    Txid,
 };
 use pagefill_protocol::keys::{Decision, KeyTable, Submission};
 use pagefill_runtime::SingleFlight;
@@ -27,7 +28,7 @@ use crate::{
         streams::StreamClient,
     },
     message::{
-        LogEntry, Pipeline, deadline::get_start_deadline, idempotency::IdempotencyKey,
+        LogEntry, Pipeline, Reply, deadline::get_start_deadline, idempotency::IdempotencyKey,
         workload::run_parser,
     },
     peers::request_lease::RequestLease,
@@ -48,6 +49,7 @@ pub(crate) struct Keys {
     table: Mutex<KeyTable>,
     lock_released: Notify,
     archive_loads: SingleFlight<(), Result<(), StorageError>>,
+    searches: SingleFlight<(), Result<bool, StorageError>>,
 }
 
 /// The right of one copy to run, or to decide its key's outcome.
@@ -98,7 +100,12 @@ impl KeyLock {
             table.add_unrecorded_outcome(copy.key.id.name, outcome.clone(), now);
             return Ok(());
         }
-        (owner.wait_until_writable(replica).await).map_err(GateError::Failed)?;
+        // A settlement has no pages, and its client's reads wait for it, so a backlog does not refuse it.
+        let result = match outcome {
+            KeyOutcome::NotApplied => owner.wait_until_predecessor_fenced().await,
+            _ => owner.wait_until_writable(replica).await,
+        };
+        result.map_err(GateError::Failed)?;
         let submission = self.submit_outcome(Vec::new(), outcome);
         Box::pin(wait_for_submission(replica, owner, submission)).await
     }
@@ -276,7 +283,7 @@ impl Executor {
 
     /// Refuses to run a copy after its deadline, which a client with a wrong clock can then correct.
     fn check_key_deadline(&self, key: &IdempotencyKey) -> Result<(), GateError> {
-        let now_ms = self.process.store.get_unix_time_ms();
+        let now_ms = self.process.store.get_deadline_time_ms();
         match (key.deadline_ms).and_then(|deadline_ms| now_ms.checked_sub(deadline_ms)) {
             Some(delay_ms) => {
                 let message = format!("the key's deadline has passed by {delay_ms} ms");
@@ -284,6 +291,26 @@ impl Executor {
             }
             None => Ok(()),
         }
+    }
+
+    pub fn handle_renewal(&self, tenant: &TenantName, name: u64, deadline_ms: u64) -> Reply {
+        let request_id = (self.replicas.find_owner(tenant)).and_then(|(_, owner)| {
+            owner
+                .get_sessions()
+                .keys
+                .table
+                .lock()
+                .get_running_copy(name)
+        });
+        let Some(lease) = request_id.and_then(|id| self.peers.leases.find_lease(id)) else {
+            return Reply::Refused;
+        };
+        lease.renew_key_deadline(|| {
+            Duration::from_millis(
+                deadline_ms.saturating_sub(self.process.store.get_deadline_time_ms()),
+            )
+        });
+        Reply::Done
     }
 
     /// Waits until no other copy with `key` runs, and decides what this one does.
@@ -336,6 +363,24 @@ impl Executor {
                     });
                 (decision, table.get_request_id(name))
             };
+            let needs_search = |lookup| {
+                key.copy
+                    .needs_search(lookup, &replica.log.lock_head().state)
+            };
+            if matches!(&decision, Decision::Logged(lookup) if needs_search(lookup))
+                && Instant::now() < deadline
+                && !lease.is_cancelled()
+            {
+                let log = replica.log.clone();
+                let search = || async move { log.search_earlier_keys().await };
+                // Without the store, the key stays undecided.
+                if !matches!(
+                    keys.searches.join_call((), search).await,
+                    Some(Ok(false) | Err(_))
+                ) {
+                    continue;
+                }
+            }
             let outcome = match decision {
                 Decision::Run => {
                     let lock = create_lock();
@@ -389,7 +434,7 @@ impl Executor {
                     position,
                     ..
                 }) => {
-                    let read = Box::pin(replica.log.read_key_response(key.copy.key.id, position));
+                    let read = Box::pin(replica.log.read_key_response(key.copy.key, position));
                     let report_error = |error| {
                         let message = format!(
                             "the request has run, but its response cannot be read: {error}"

@@ -360,7 +360,8 @@ impl Executor {
         let is_in_stream = pipeline.baton.stream.is_some();
         let forwarded_write = match (lease.filter(|_| may_commit), key_deadline_ms) {
             (Some(lease), Some(deadline_ms)) => {
-                let timeout_ms = deadline_ms.saturating_sub(self.process.store.get_unix_time_ms());
+                let timeout_ms =
+                    deadline_ms.saturating_sub(self.process.store.get_deadline_time_ms());
                 let writes = &owner.get_sessions().writes;
                 Some(writes.register_timed_write(lease, Duration::from_millis(timeout_ms)))
             }

@@ -27,6 +27,7 @@ pub struct IdempotencyKey {
     pub(crate) heartbeat_timeout: Option<Duration>,
     /// The client reports no unknown outcome before it, so only a later read must settle the write.
     pub(crate) deadline_ms: Option<u64>,
+    /// The key is obsolete if the tenant was created or restored in place after this epoch.
     pub(crate) replayed_epoch: Option<Epoch>,
 }
 
@@ -48,6 +49,16 @@ impl IdempotencyKey {
             heartbeat_timeout: attempt.and_then(|attempt| attempt.heartbeat_timeout),
             deadline_ms: attempt.and_then(|attempt| attempt.deadline_ms),
             replayed_epoch: attempt.and_then(|attempt| attempt.replayed_epoch),
+        }
+    }
+
+    /// Adds the limits that a request with an opaque key states: its deadline, and an epoch after
+    /// which the tenant must not have been created or restored.
+    pub fn with_limits(self, deadline_ms: Option<u64>, epoch: Option<Epoch>) -> Self {
+        Self {
+            deadline_ms: self.deadline_ms.or(deadline_ms),
+            replayed_epoch: self.replayed_epoch.or(epoch),
+            ..self
         }
     }
 

@@ -187,6 +187,11 @@ pub(crate) enum TenantRequest {
     Heartbeat(RequestId),
     /// With the notice's `expires_at_ms`. A server that would ignore that cannot decode this.
     ExpiringCommitNotice(CommitNotice, u64),
+    /// Raises the deadline of the running copy of the key `name`. It is refused if none is running.
+    RenewKey {
+        name: u64,
+        deadline_ms: u64,
+    },
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);

@@ -118,6 +118,9 @@ impl Node {
                 attempt,
                 key,
             } => (self.answer_attempt(tenant, pipeline, attempt, Some(key), lease)).await?,
+            TenantRequest::RenewKey { name, deadline_ms } => {
+                self.executor.handle_renewal(tenant, name, deadline_ms)
+            }
             TenantRequest::Heartbeat(stream_id) => {
                 if let Some((_, owner)) = self.replicas.find_owner(tenant) {
                     owner.get_sessions().streams.record_heartbeat(stream_id);

@@ -32,7 +32,10 @@ use crate::{
     },
     maintenance::{collection::Collector, compaction::Compactions, fill::Fills},
     membership::{settings::Settings, version::WriteVersion},
-    message::{baton::Baton, grant::Grant, wire::Message, workload::ParsedPipeline},
+    message::{
+        baton::Baton, grant::Grant, idempotency::IdempotencyKey, wire::Message,
+        workload::ParsedPipeline,
+    },
     options::NodeOptions,
     peers::Peers,
     process::Process,
@@ -255,6 +258,21 @@ impl Node {
     /// Returns what a client may state as the origin of a key that it creates now.
     pub fn get_key_origin(&self, tenant: &TenantName) -> KeyOrigin {
         self.router.get_key_origin(tenant)
+    }
+
+    /// Returns the store's time against which a deadline is tested.
+    pub fn get_deadline_time_ms(&self) -> u64 {
+        self.process.store.get_deadline_time_ms()
+    }
+
+    /// Lets the running copy with `key` begin to commit until `deadline_ms`. Fails if none is running.
+    pub async fn renew_key(
+        &self,
+        tenant: &TenantName,
+        key: IdempotencyKey,
+        deadline_ms: u64,
+    ) -> Result<(), RequestError> {
+        self.router.renew_key(tenant, key, deadline_ms).await
     }
 
     /// Tells the owner that the client of the stream of `baton` is alive.

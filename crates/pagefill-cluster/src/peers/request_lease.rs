@@ -139,7 +139,7 @@ impl LeaseTable {
         }
     }
 
-    fn find_lease(&self, request_id: RequestId) -> Option<Arc<RequestLease>> {
+    pub fn find_lease(&self, request_id: RequestId) -> Option<Arc<RequestLease>> {
         self.leases.lock().get(&request_id)?.upgrade()
     }
 
@@ -154,6 +154,7 @@ impl LeaseTable {
             request_id,
             state: watch::Sender::default(),
             registration: Mutex::default(),
+            renewed_key_deadline: Mutex::default(),
         })
     }
 
@@ -221,6 +222,8 @@ pub(crate) struct RequestLease {
     state: watch::Sender<LeaseState>,
     /// Of the last run that a read could settle.
     registration: Mutex<Option<Weak<WriteRegistration>>>,
+    /// The latest deadline to which the client has renewed the request's key, on the table's clock.
+    renewed_key_deadline: Mutex<Duration>,
 }
 
 impl Drop for RequestLease {
@@ -312,6 +315,8 @@ pub(crate) struct LeaseGrantor {
     last_expiry: Mutex<Instant>,
     /// Whether this server was the relay of an attempt. `last_expiry` omits that relay's offers.
     has_local_relay: AtomicBool,
+    /// Whether an attempt was given up without an answer. A reply that arrives later does not clear it.
+    has_lost_attempt: AtomicBool,
 }
 
 impl LeaseGrantor {
@@ -324,6 +329,7 @@ impl LeaseGrantor {
             call_count: AtomicU64::new(0),
             last_expiry: Instant::now().into(),
             has_local_relay: false.into(),
+            has_lost_attempt: false.into(),
         }
     }
 
@@ -438,9 +444,13 @@ impl LeaseGrantor {
         })
     }
 
-    /// Returns whether an attempt may have been delivered, and has not been answered.
-    pub fn has_unanswered_attempt(&self) -> bool {
-        !self.receivers.lock().is_empty()
+    pub fn record_lost_attempt(&self) {
+        self.has_lost_attempt.store(true, Relaxed);
+    }
+
+    /// Returns false only if every attempt that may have been delivered was refused before it had an effect.
+    pub fn may_have_run(&self) -> bool {
+        self.has_lost_attempt.load(Relaxed) || !self.receivers.lock().is_empty()
     }
 
     /// Returns once no attempt that went unanswered can change anything any more.

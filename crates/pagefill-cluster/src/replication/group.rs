@@ -305,7 +305,7 @@ impl GroupDriver {
 
     fn may_lack_commit(&self, state: &State, epoch: Epoch) -> bool {
         self.replication.upgrade().is_none_or(|replication| {
-            (state.notices).may_lack_commit(epoch, replication.process.store.get_unix_time_ms())
+            (state.notices).may_lack_commit(epoch, replication.process.store.get_deadline_time_ms())
         })
     }
 

@@ -202,6 +202,7 @@ impl Router {
                     retry.iter_mut().for_each(|retry| retry.attempt_count += 1)
                 }
                 Ok(Reply::Interrupted) | Err(CallError::Lost) => {
+                    grantor.record_lost_attempt();
                     min_epoch = epoch;
                     let retry = retry.get_or_insert_with(|| {
                         rounds = Rounds::new();
@@ -212,11 +213,6 @@ impl Router {
                         }
                     });
                     retry.attempt_count += 1;
-                }
-                Ok(Reply::Failed(error))
-                    if has_key && error.cause == Some(ErrorCause::UnknownRequest) =>
-                {
-                    break ErrorCause::UnknownRequest.into();
                 }
                 // An owner fails a retry only after it has found no idempotency record, or says that it cannot tell.
                 Ok(Reply::Failed(error)) => return Err(error),

@@ -5,8 +5,9 @@ use pagefill_protocol::keys::CopyKind;
 use pagefill_sql::Access;
 
 use crate::{
+    error::{ErrorKind, RequestError},
     message::{
-        TenantRequest, baton::Baton, grant::Grant, idempotency::IdempotencyKey,
+        Reply, TenantRequest, baton::Baton, grant::Grant, idempotency::IdempotencyKey,
         workload::ParsedPipeline,
     },
     peers::failure_detector::FAILURE_TIMEOUT,
@@ -32,6 +33,37 @@ impl Router {
             position: (self.routes.get_route(tenant))
                 .map(|route| (route.position.epoch, route.txid)),
         }
+    }
+
+    pub async fn renew_key(
+        &self,
+        tenant: &TenantName,
+        key: IdempotencyKey,
+        deadline_ms: u64,
+    ) -> Result<(), RequestError> {
+        let name = key.copy.key.id.name;
+        let send_renewal = async || {
+            let (route, request) = (
+                self.routes.get_route(tenant)?,
+                TenantRequest::RenewKey { name, deadline_ms },
+            );
+            let (receiver, request) = self.address_owner(tenant, &route, request)?;
+            self.peers.call_live(&receiver, request).await.into()
+        };
+        if let Some(Ok(Reply::Done)) = send_renewal().await {
+            return Ok(());
+        }
+        self.request_owner(tenant, None, false).await?;
+        let message = match send_renewal().await {
+            Some(Ok(Reply::Done)) => return Ok(()),
+            Some(Err(error)) => {
+                format!(
+                    "the tenant's owner has failed, or is of release 0059abb1, which renews no deadline: {error}"
+                )
+            }
+            _ => "no copy of the request is running".to_owned(),
+        };
+        Err(ErrorKind::Unavailable.with_message(message))
     }
 
     /// A lost heartbeat costs at most the transaction, so it is not retried.

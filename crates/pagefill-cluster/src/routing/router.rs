@@ -147,7 +147,7 @@ impl Router {
             pin!(self.send_pipeline(tenant, sql, &grantor, pipeline, key)),
         )
         .await;
-        let mut result = result.unwrap_or_else(|| match grantor.has_unanswered_attempt() {
+        let mut result = result.unwrap_or_else(|| match grantor.may_have_run() {
             true => Err(ErrorKind::OutcomeUnknown
                 .with_message("the request's deadline passed before its server answered")),
             false => Err(report_missed_deadline()),

@@ -6,9 +6,10 @@ use futures::{StreamExt, future::join_all};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use pagefill_cluster::{
     CopyKind::{First, Repeat, Settle},
-    ErrorKind, Operation,
+    ErrorKind, IdempotencyKey, Operation,
 };
 use pagefill_format::{ArchivedKey, Durability, KeyArchive, envelope::Envelope};
+use pagefill_sql::Access;
 use pagefill_storage::RestoreTarget;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
@@ -221,28 +222,45 @@ async fn purge_erases_the_responses_of_keys_and_a_later_sweep_deletes_the_keys()
 }
 
 #[tokio::test(start_paused = true)]
-async fn timed_key_that_is_too_old_or_from_the_future_never_runs() {
+async fn old_timed_key_is_found_in_the_log_and_a_key_from_the_future_never_runs() {
     let mut cluster = Cluster::start(3, Durability::Bucket).await;
-    let old_request = KeyedRequest::new_timed(&cluster, 0, INSERT);
-    old_request.send(&cluster, 0, First).await.unwrap();
+    let [old_request, unsent_request, settled_request] =
+        [(); 3].map(|()| KeyedRequest::new_timed(&cluster, 0, INSERT));
+    let expected = old_request.send(&cluster, 0, First).await.unwrap();
     evict_records(&cluster, 0).await;
     replace_servers(&mut cluster).await;
     let mut future_request = KeyedRequest::new_timed(&cluster, 0, INSERT);
     future_request.origin.as_mut().unwrap().time_ms += 60_000;
-    for request in [&old_request, &future_request] {
-        assert_eq!(
-            request.send(&cluster, 0, Repeat).await,
-            Err(ErrorKind::KeyRefused)
-        );
+    for (request, kind, expected) in [
+        (&future_request, Repeat, Err(ErrorKind::KeyRefused)),
+        (&old_request, Repeat, Ok(expected)),
+        (&settled_request, Settle, Err(ErrorKind::NotApplied)),
+    ] {
+        assert_eq!(request.send(&cluster, 0, kind).await, expected);
     }
+    unsent_request.send(&cluster, 0, Repeat).await.unwrap();
     // A new position decides a key whose time cannot.
     let mut request = KeyedRequest::new_timed(&cluster, 0, INSERT);
     request.origin.as_mut().unwrap().time_ms = 0;
     request.send(&cluster, 0, First).await.unwrap();
     assert_eq!(
         cluster.count_rows(0).await.unwrap(),
-        2 + EVICTING_ROW_COUNT as u64
+        3 + EVICTING_ROW_COUNT as u64
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_for_a_timed_key_continues_before_a_restore_in_place() {
+    let mut cluster = Cluster::start(3, Durability::Bucket).await;
+    let request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    request.send(&cluster, 0, First).await.unwrap();
+    evict_records(&cluster, 0).await;
+    let target = RestoreTarget::Txid(cluster.get_status(0).await.txid);
+    let tenants = &cluster.get_node(0).tenants;
+    (tenants.restore_tenant(&cluster.tenant, target).await).unwrap();
+    replace_servers(&mut cluster).await;
+    let result = request.send(&cluster, 0, Repeat).await;
+    assert_eq!(result, Err(ErrorKind::KeyObsolete));
 }
 
 #[tokio::test(start_paused = true)]
@@ -376,6 +394,32 @@ async fn peers_confirm_reads_long_after_a_timed_write() {
             "{idle_seconds}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_write_commits_until_its_renewed_deadline() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    for (renewed_ms, expected) in [(2000, Err(ErrorKind::KeyRefused)), (4000, Ok(()))] {
+        let mut request = KeyedRequest::new_timed(&cluster, owner, INSERT);
+        let time_ms = request.origin.unwrap().time_ms;
+        request.deadline_ms = Some(time_ms + 1000);
+        let key = IdempotencyKey::new(request.key.as_bytes(), b"", Access::ReadWrite, None);
+        let renew_key =
+            || (cluster.get_node(witness)).renew_key(&cluster.tenant, key, time_ms + renewed_ms);
+        let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+        stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+        renew_key().await.unwrap_err();
+        let release_lock = async {
+            sleep(Duration::from_millis(500)).await;
+            renew_key().await.unwrap();
+            sleep(Duration::from_millis(2500)).await;
+            stream.execute(&["ROLLBACK"]).await.unwrap();
+        };
+        let (result, ()) = tokio::join!(request.send(&cluster, standby, First), release_lock);
+        assert_eq!(result.map(drop), expected);
+    }
+    assert_eq!(cluster.count_rows(standby).await.unwrap(), 1);
 }
 
 #[tokio::test(start_paused = true)]

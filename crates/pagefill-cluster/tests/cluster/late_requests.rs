@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagefill_cluster::{ErrorKind, Operation, RequestError, Restoration};
+use pagefill_cluster::{ErrorKind, Grant, Operation, ParsedPipeline, RequestError, Restoration};
 use pagefill_format::{Durability, Txid};
+use pagefill_sql::Access;
 use pagefill_storage::RestoreTarget;
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -269,6 +271,53 @@ async fn transaction_ends_if_a_cancellation_overtakes_its_request() {
     let write = timeout(SECOND / 2, cluster.insert_rows(scenario.owner, 1));
     write.await.expect("the write lock is still held");
     assert_eq!(cluster.count_rows(scenario.owner).await.unwrap(), 2);
+}
+
+/// The owner commits each write and is then replaced. Its replies arrive at every stage of the retry,
+/// and so do the deadlines.
+#[tokio::test(start_paused = true)]
+async fn applied_write_never_misses_its_deadline_as_not_applied() {
+    const STEP: Duration = Duration::from_millis(10);
+    for reply_delay in (8..40).step_by(4).map(|count| count * STEP) {
+        let Scenario {
+            cluster,
+            owner,
+            router,
+            ..
+        } = &Scenario::start(Durability::Bucket).await;
+        let get_address = |index: usize| cluster.processes[index].address.clone();
+        for index in (0..4).filter(|index| index != router) {
+            let delay = if index == *owner {
+                reply_delay
+            } else {
+                6 * STEP
+            };
+            let link = [index, *router].map(get_address);
+            cluster.network.reply_delays.lock().insert(link, delay);
+        }
+        let insert_row = async |timeout: Duration| {
+            let requests = json!([{"type": "execute", "stmt": {"sql": INSERT}}, {"type": "close"}]);
+            let request = serde_json::from_value(json!({"requests": requests})).unwrap();
+            let pipeline = ParsedPipeline::new(request, Default::default())
+                .await
+                .unwrap();
+            let grant = Grant {
+                deadline: Some(Instant::now() + timeout),
+                ..Access::ReadWrite.into()
+            };
+            let node = cluster.get_node(*router);
+            let result = node.execute_parsed(&cluster.tenant, &pipeline, grant).await;
+            result.is_err_and(|error| error.kind != ErrorKind::OutcomeUnknown)
+        };
+        let isolate_owner = async {
+            sleep(STEP / 2).await;
+            cluster.isolate_server(*owner);
+        };
+        let writes = join_all((1..=30).map(|count| insert_row(count * STEP)));
+        let (denials, ()) = tokio::join!(writes, isolate_owner);
+        assert_eq!(cluster.count_rows(*router).await.unwrap(), 31);
+        assert!(!denials.contains(&true), "{reply_delay:?}: {denials:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! The keys that a reader of the log has seen, and what their absence proves.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,12 +18,16 @@ pub const OPAQUE_KEY_RETENTION_MS: u64 = 630_000;
 const MAX_OPAQUE_KEY_COUNT: usize = 1_000_000;
 /// Older responses are read from their archive.
 const MAX_OPAQUE_RESPONSE_BYTES: usize = 4 << 20;
-/// Longer than a failover takes.
+/// Longer than a failover takes. An older key is searched for in the log.
 const TIMED_KEY_RETENTION_MS: u64 = 10_000;
 const MAX_TIMED_KEY_COUNT: usize = 1 << 18;
 const MAX_TIMED_RESPONSE_BYTES: usize = 64 << 20;
 /// This much of the newest responses outlasts `TIMED_KEY_RETENTION_MS`.
 const MIN_TIMED_RESPONSE_BYTES: usize = 256 << 10;
+/// How much earlier the timestamp of a commit can be than that of its predecessor on another server.
+const MAX_CLOCK_ERROR_MS: u64 = 2000;
+/// No timed key expires this soon after a step of a search.
+const SEARCH_RETENTION_MS: u64 = 30_000;
 
 /// A key that the log has recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,7 +72,7 @@ impl KeyArchive {
 pub struct KeyQueue {
     /// Each with the time of its origin, or 0.
     keys: VecDeque<(ArchivedKey, u64)>,
-    /// The values count from the first key that was ever added.
+    /// The values count from the first key that was ever added, and wrap around.
     indexes: BTreeMap<u64, usize>,
     removed_count: usize,
     /// The keys before this index of `keys` have no response.
@@ -79,8 +83,22 @@ pub struct KeyQueue {
 impl KeyQueue {
     fn push_key(&mut self, key: ArchivedKey, time_ms: u64) {
         self.response_bytes += key.response.as_ref().map_or(0, Bytes::len);
-        (self.indexes).insert(key.id.name, self.removed_count + self.keys.len());
+        (self.indexes).insert(
+            key.id.name,
+            self.removed_count.wrapping_add(self.keys.len()),
+        );
         self.keys.push_back((key, time_ms));
+    }
+
+    /// Adds a key that precedes all others, without its response.
+    fn prepend_key(&mut self, key: ArchivedKey, time_ms: u64) {
+        if let Entry::Vacant(entry) = self.indexes.entry(key.id.name) {
+            self.removed_count = self.removed_count.wrapping_sub(1);
+            entry.insert(self.removed_count);
+            self.first_response_index += 1;
+            let response = None;
+            (self.keys).push_front((ArchivedKey { response, ..key }, time_ms));
+        }
     }
 
     /// Adds the keys of the next archive, and keeps only the newest responses.
@@ -90,25 +108,26 @@ impl KeyQueue {
     }
 
     fn find_key(&self, name: u64) -> Option<&ArchivedKey> {
-        Some(&self.keys[self.indexes.get(&name)? - self.removed_count].0)
+        Some(&self.keys[self.indexes.get(&name)?.wrapping_sub(self.removed_count)].0)
     }
 
-    /// Removes the oldest keys while `is_expired` holds. Returns the latest time of their origins.
-    fn remove_keys(&mut self, is_expired: impl Fn(&Self, &ArchivedKey) -> bool) -> u64 {
-        let mut max_time_ms = 0;
+    /// Removes the oldest keys while `is_expired` holds. Returns the latest time of their origins, and
+    /// the position after their records.
+    fn remove_keys(&mut self, is_expired: impl Fn(&Self, &ArchivedKey) -> bool) -> (u64, Position) {
+        let (mut max_time_ms, mut end) = (0, Position::default());
         while (self.keys.front()).is_some_and(|(key, _)| is_expired(self, key))
             && let Some((key, time_ms)) = self.keys.pop_front()
         {
             if self.indexes.get(&key.id.name) == Some(&self.removed_count) {
                 self.indexes.remove(&key.id.name);
             }
-            self.removed_count += 1;
+            self.removed_count = self.removed_count.wrapping_add(1);
             self.first_response_index = self.first_response_index.saturating_sub(1);
             self.response_bytes -= key.response.map_or(0, |response| response.len());
-            max_time_ms = max_time_ms.max(time_ms);
+            (max_time_ms, end) = (max_time_ms.max(time_ms), end.max(key.position.add_slots(1)));
         }
         self.keys.shrink_to(4 * self.keys.len());
-        max_time_ms
+        (max_time_ms, end)
     }
 
     /// Removes the oldest responses beyond `max_bytes`, up to the first key that is not `is_removable`.
@@ -125,14 +144,14 @@ impl KeyQueue {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyLookup {
-    /// The log has a record of the key's name. `position` is set if an archive has its response.
+    /// The log has a record of the key's name. `position` is that of its log record, if it is known.
     Found {
         content: u32,
         response: Option<Bytes>,
         position: Option<Position>,
     },
     Absent,
-    /// The key is timed, and may have a record that is no longer known.
+    /// The key is timed, and may have a record before [`KeyHistory::begin_search`]'s position.
     Undecidable,
     /// The key or its record belongs to a deleted tenant of the name, or to the time before a
     /// restore in place. It never runs again, and its write may be gone.
@@ -146,6 +165,9 @@ pub struct KeyHistory {
     timed_keys: KeyQueue,
     /// `timed_keys` or `skipped_ids` has every recorded key whose origin is later than this.
     floor_time_ms: u64,
+    /// `timed_keys` has every key of the records from this position on.
+    complete_from: Position,
+    searched_at_ms: Option<u64>,
     /// The skipped records from the last transaction on, whose times `floor_time_ms` may not cover.
     skipped_ids: Vec<RequestId>,
     opaque_keys: KeyQueue,
@@ -182,6 +204,25 @@ impl LogState {
     }
 }
 
+/// Returns the keys of `record`, each timed one with the time of its origin.
+fn iter_keys(
+    record: &LogRecord,
+    position: Position,
+    applied_at_ms: u64,
+) -> impl DoubleEndedIterator<Item = (ArchivedKey, Option<u64>)> {
+    let records = (record.get_commits().iter()).flat_map(|commit| &commit.idempotency_records);
+    records.filter_map(move |record| {
+        let time_ms = record.parse_header()?.time_ms;
+        let key = ArchivedKey {
+            id: record.request_id.into(),
+            position,
+            applied_at_ms,
+            response: record.response.clone(),
+        };
+        Some((key, time_ms))
+    })
+}
+
 impl KeyHistory {
     /// Notes that the reader has moved to `state` without the records before it.
     pub fn skip_records(&mut self, state: &LogState, now_ms: u64) {
@@ -199,39 +240,73 @@ impl KeyHistory {
         let last_records =
             (state.idempotency_records.iter().rev()).take_while(|(_, txid)| *txid == state.txid);
         self.skipped_ids = last_records.map(|(request_id, _)| *request_id).collect();
-        self.gap = Some((state.position, now_ms));
+        (self.gap, self.complete_from) = (Some((state.position, now_ms)), state.position);
     }
 
     /// Adds the keys of `record`, which is at `position`.
     pub fn add_record(&mut self, record: &LogRecord, position: Position, now_ms: u64) {
-        let commits = record.get_commits().iter();
-        for record in commits.flat_map(|commit| &commit.idempotency_records) {
-            let Some(header) = record.parse_header() else {
-                continue;
-            };
-            let key = ArchivedKey {
-                id: record.request_id.into(),
-                position,
-                applied_at_ms: now_ms,
-                response: record.response.clone(),
-            };
-            match header.time_ms {
+        for (key, time_ms) in iter_keys(record, position, now_ms) {
+            match time_ms {
                 Some(time_ms) => self.timed_keys.push_key(key, time_ms),
                 None => self.opaque_keys.push_key(key, 0),
             }
         }
     }
 
+    /// Returns the position before which a search reads the log backward, unless no further key would fit.
+    pub fn begin_search(&mut self, now_ms: u64) -> Option<Position> {
+        self.searched_at_ms = Some(now_ms);
+        (self.timed_keys.keys.len() < MAX_TIMED_KEY_COUNT).then_some(self.complete_from)
+    }
+
+    /// Adds the timed keys of `records`, which are all that precede `end`, newest first, as far as they
+    /// go. Returns false, without an effect, if `begin_search` would no longer return `end`.
+    pub fn add_searched_records(
+        &mut self,
+        end: Position,
+        records: &[(Position, LogRecord)],
+        state: &LogState,
+    ) -> bool {
+        if self.complete_from != end {
+            return false;
+        }
+        for (position, record) in records {
+            let commits = record.get_commits();
+            let applied_at_ms = commits.last().map_or(0, |commit| commit.timestamp_ms);
+            for (key, time_ms) in iter_keys(record, *position, applied_at_ms).rev() {
+                if let Some(time_ms) = time_ms {
+                    self.timed_keys.prepend_key(key, time_ms);
+                }
+            }
+            let floor_time_ms = match commits.first() {
+                _ if *position == Position::default() && !state.has_predecessor() => 0,
+                // The commit that records a restore has no timestamp.
+                Some(commit) if commit.timestamp_ms > 0 => {
+                    (commit.timestamp_ms).saturating_add(MAX_CLOCK_ERROR_MS + MAX_KEY_TIME_LEAD_MS)
+                }
+                _ => u64::MAX,
+            };
+            self.floor_time_ms = self.floor_time_ms.min(floor_time_ms);
+            self.complete_from = *position;
+        }
+        true
+    }
+
     /// Frees what no copy needs any more. The keys before `archived_position` are in archives.
     pub fn remove_expired_keys(&mut self, archived_position: Position, now_ms: u64) {
         let get_age = |key: &ArchivedKey| now_ms.saturating_sub(key.applied_at_ms);
-        let removed_time_ms = self.timed_keys.remove_keys(|queue, key| {
-            queue.keys.len() > MAX_TIMED_KEY_COUNT
-                || get_age(key) > OPAQUE_KEY_RETENTION_MS
+        (self.searched_at_ms).take_if(|time_ms| now_ms.abs_diff(*time_ms) > SEARCH_RETENTION_MS);
+        let is_searching = self.searched_at_ms.is_some();
+        let (removed_time_ms, removed_end) = self.timed_keys.remove_keys(|queue, key| {
+            let is_old = get_age(key) > OPAQUE_KEY_RETENTION_MS
                 || (get_age(key) > TIMED_KEY_RETENTION_MS
-                    && queue.response_bytes > MIN_TIMED_RESPONSE_BYTES)
+                    && queue.response_bytes > MIN_TIMED_RESPONSE_BYTES);
+            // A search must be able to end above the limit, or its last keys would leave at once.
+            queue.keys.len() > MAX_TIMED_KEY_COUNT << u8::from(is_searching)
+                || is_old && !is_searching
         });
         self.floor_time_ms = self.floor_time_ms.max(removed_time_ms);
+        self.complete_from = self.complete_from.max(removed_end);
         (self.timed_keys).remove_responses(MAX_TIMED_RESPONSE_BYTES, |_| true);
         for queue in [&mut self.opaque_keys, &mut self.archived_keys] {
             queue.remove_keys(|_, key| get_age(key) > OPAQUE_KEY_RETENTION_MS);
@@ -295,7 +370,7 @@ impl KeyHistory {
             return KeyLookup::Found {
                 content: found.id.content,
                 response: found.response.clone(),
-                position: key.origin.is_none().then_some(found.position),
+                position: Some(found.position),
             };
         }
         let is_after_floor = (key.origin).is_some_and(|origin| origin.time_ms > self.floor_time_ms);

@@ -9,8 +9,10 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use pagefill_client::relay::Sender;
 use pagefill_hrana::CLIENT_HEADER;
+use pagefill_hrana::keys::KEY_HEADER;
 
 use super::Upstream;
+use super::http::parse_limits;
 use crate::{AppState, get_bearer_token};
 
 /// The state of an HTTP request for SQL. In a proxy, its backend passes the request's token on.
@@ -24,17 +26,21 @@ impl FromRequestParts<AppState> for ClientState {
     }
 }
 
+/// The request is refused later if a limit in `headers` is invalid.
+pub(super) fn create_sender(headers: &HeaderMap) -> Sender {
+    Sender {
+        token: get_bearer_token(headers).map(str::to_owned),
+        is_native: headers.contains_key(CLIENT_HEADER),
+        key: (headers.get(KEY_HEADER)).map(|key| Bytes::copy_from_slice(key.as_bytes())),
+        deadline: None,
+        limits: parse_limits(headers).unwrap_or_default(),
+    }
+}
+
 impl ClientState {
     pub fn new(mut state: AppState, headers: &HeaderMap) -> Self {
         if let Upstream::Proxy(_, sender) = &mut state.backend.upstream {
-            let key = headers.get("idempotency-key");
-            let value = Sender {
-                token: get_bearer_token(headers).map(str::to_owned),
-                is_native: headers.contains_key(CLIENT_HEADER),
-                key: key.map(|key| Bytes::copy_from_slice(key.as_bytes())),
-                deadline: None,
-            };
-            *sender = Arc::new(value.into());
+            *sender = Arc::new(create_sender(headers).into());
         }
         Self(state)
     }

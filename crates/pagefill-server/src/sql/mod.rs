@@ -15,7 +15,7 @@ use axum::Router;
 use axum::routing::{get, post};
 
 pub(crate) use self::buffered_backend::{BufferedBackend, Upstream};
-pub(crate) use self::http::{RefusalLog, answer_pipeline_request};
+pub(crate) use self::http::{RefusalLog, answer_pipeline_request, forward_driver_request};
 use crate::AppState;
 
 /// The limit on an HTTP request body and on a WebSocket message.

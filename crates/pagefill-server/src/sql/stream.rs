@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use axum::http::StatusCode;
-use pagefill_cluster::{Baton, Grant};
+use pagefill_cluster::{Baton, Grant, IdempotencyKey};
 use pagefill_format::TenantName;
 use pagefill_hrana::{CommitState, CursorChunk, Error, PipelineRequest, StreamRequest};
 use pagefill_sql::LostResult;
@@ -78,13 +78,22 @@ impl BackendStream {
         requests: Vec<StreamRequest>,
         grant: Grant,
     ) -> Result<Vec<RawResult>, ApiError> {
+        self.execute_with_key(requests, grant, None).await
+    }
+
+    async fn execute_with_key(
+        &mut self,
+        requests: Vec<StreamRequest>,
+        grant: Grant,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Vec<RawResult>, ApiError> {
         let request = PipelineRequest {
             baton: self.baton.clone(),
             requests,
         };
         let (json, reservation) = self
             .backend
-            .execute(&self.tenant, request, grant, None)
+            .execute(&self.tenant, request, grant, key)
             .await?;
         let mut response: RawResponse =
             serde_json::from_slice(&json).map_err(report_invalid_response)?;
@@ -117,6 +126,16 @@ impl BackendStream {
         request: StreamRequest,
         grant: Grant,
     ) -> Result<Cursor, ApiError> {
+        self.open_keyed_cursor(request, grant, None).await
+    }
+
+    /// Like `open_cursor`. The record of `key` has the first chunk, and only one copy gets the others.
+    pub async fn open_keyed_cursor(
+        &mut self,
+        request: StreamRequest,
+        grant: Grant,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Cursor, ApiError> {
         if let Upstream::Proxy(proxy, sender) = &self.backend.upstream {
             let (baton, mut sender) = (self.baton.clone(), sender.lock().clone());
             sender.deadline = grant.deadline;
@@ -137,7 +156,7 @@ impl BackendStream {
         }
         let (initial_baton, mut run_count) = (self.baton.clone(), 0);
         loop {
-            let (chunk, reservation) = self.fetch_chunk(request.clone(), grant).await?;
+            let (chunk, reservation) = self.fetch_chunk(request.clone(), grant, key).await?;
             let commit_state = chunk.commit_state;
             let error = match self.collect_chunks(chunk, reservation, grant).await {
                 Ok(cursor) => return Ok(cursor),
@@ -145,6 +164,14 @@ impl BackendStream {
             };
             // The client never gets the stream's new baton, so it could not end a transaction.
             self.close(grant).await;
+            // Another run would get the same outcome, and `STREAM_EXPIRED` would speak for all copies.
+            if key.is_some() && commit_state != CommitState::Committed {
+                return Err(ApiError::new(
+                    StatusCode::BAD_REQUEST,
+                    "CURSOR_FAILED",
+                    error.message,
+                ));
+            }
             run_count += 1;
             let is_stream_lost = matches!(&*error.code, "STREAM_EXPIRED" | "OUTCOME_UNKNOWN");
             // A baton that names state on the owner is valid once, so such a stream stays expired.
@@ -179,7 +206,9 @@ impl BackendStream {
                 if chunk.is_last {
                     break Box::new(file.into_reader());
                 }
-                let next_chunk = self.fetch_chunk(StreamRequest::ReadSpool, grant).await;
+                let next_chunk = self
+                    .fetch_chunk(StreamRequest::ReadSpool, grant, None)
+                    .await;
                 (chunk, _) = next_chunk.map_err(|error| LostResult::new(error.into()))?;
                 byte_count += chunk.lines.len() as u64;
             }
@@ -195,8 +224,12 @@ impl BackendStream {
         &mut self,
         request: StreamRequest,
         grant: Grant,
+        key: Option<IdempotencyKey>,
     ) -> Result<(CursorChunk, Option<Reservation>), ApiError> {
-        let result = self.execute(vec![request], grant).await?.pop();
+        let result = self
+            .execute_with_key(vec![request], grant, key)
+            .await?
+            .pop();
         let mut result = result.ok_or_else(|| report_invalid_response("it has no result"))?;
         let reservation = result.reservation.take();
         let response = result.into_result().map_err(convert_cursor_error)?;

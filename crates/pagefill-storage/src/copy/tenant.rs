@@ -112,16 +112,18 @@ impl BucketCopy {
         Ok(compute_floor(&manifest, end) == copied.state.position && !has_lost_record)
     }
 
-    /// Returns the copy's manifest for the source's last state, and the history of an active tenant.
+    /// Returns the copy's manifest for the source's last state, and the log and history of an active tenant.
     async fn read_source(
         &self,
         source: &TenantBucket,
-    ) -> Result<(Manifest, Option<History>), StorageError> {
+    ) -> Result<(Manifest, Option<(Log, History)>), StorageError> {
         loop {
             match History::read_log(source, self.target).await {
                 Ok((log, history)) => {
                     let head = log.lock_head();
-                    return Ok((build_manifest(&head.manifest, &head.state)?, Some(history)));
+                    let manifest = build_manifest(&head.manifest, &head.state)?;
+                    drop(head);
+                    return Ok((manifest, Some((log, history))));
                 }
                 Err(StorageError::TenantNotFound(_)) => {}
                 Err(error) => return Err(error),
@@ -166,6 +168,7 @@ impl BucketCopy {
         if !is_continuation(&manifest.state, &copied.state) {
             return Err(CopyError::Diverged(source.tenant.clone()).into());
         }
+        let (log, history) = history.unzip();
         let timeline = history.as_ref().map(|history| history.timeline.clone());
         let plan = history.map(|history| RestorePlan::new(history, self.target));
         let plan = OptionFuture::from(plan).await.transpose()?;
@@ -186,9 +189,12 @@ impl BucketCopy {
         }
         // The request stays until a collection has deleted what this round releases or abandons.
         destination.request_sweep().await?;
-        let Some((plan, timeline)) = plan.zip(timeline) else {
+        let Some(((plan, timeline), log)) = plan.zip(timeline).zip(log) else {
             return Ok(Some(manifest));
         };
+        let last_point = copied.restore_points.last();
+        let copied_end = last_point.and_then(|point| Some(point.discontinuity?.previous_end));
+        (log.copy_opaque_keys(destination, copied_end.unwrap_or_default())).await?;
         let state = plan
             .merge_commits(destination, manifest.writer_epoch)
             .await?;

@@ -8,23 +8,25 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefill_format::{
-    ArchivedKey, KeyArchive, KeyId, KeyQueue, Manifest, OPAQUE_KEY_RETENTION_MS, Position,
-    RequestId, Slot, TenantLifecycle, envelope::Envelope,
+    ArchivedKey, KeyArchive, KeyQueue, Manifest, OPAQUE_KEY_RETENTION_MS, Position, RequestKey,
+    TenantLifecycle, envelope::Envelope,
 };
 use pagefill_store::Priority;
 
 use crate::{Log, StorageError, TenantBucket, bucket::report_corruption, run_blocking};
 
 const READ_CONCURRENCY: usize = 64;
-/// A search for a response reads this many log records at once, and ends after the second number.
-const SEARCH_CONCURRENCY: usize = 32;
-const MAX_SEARCHED_RECORD_COUNT: usize = 512;
 
 /// An archive is named after its last key.
 struct ArchiveName {
     object_key: String,
     position: Position,
     applied_at_ms: u64,
+}
+
+fn remove_response(key: ArchivedKey) -> ArchivedKey {
+    let response = None;
+    ArchivedKey { response, ..key }
 }
 
 impl TenantBucket {
@@ -97,6 +99,14 @@ impl TenantBucket {
         Ok(has_archive)
     }
 
+    async fn add_key_archive(&self, keys: Vec<ArchivedKey>) -> Result<(), StorageError> {
+        let Some(last) = keys.last() else {
+            return Ok(());
+        };
+        let name = format!("keys/{}.{}", last.position, last.applied_at_ms);
+        self.write_key_archive(&self.format_key(name), keys).await
+    }
+
     async fn write_key_archive(
         &self,
         object_key: &str,
@@ -129,12 +139,7 @@ impl Log {
             }
             keys
         };
-        let Some(last) = keys.last() else {
-            return Ok(());
-        };
-        let name = format!("keys/{}.{}", last.position, last.applied_at_ms);
-        let object_key = self.bucket.format_key(name);
-        self.bucket.write_key_archive(&object_key, keys).await
+        self.bucket.add_key_archive(keys).await
     }
 
     async fn list_retained_key_archives(&self) -> Result<Vec<ArchiveName>, StorageError> {
@@ -161,52 +166,47 @@ impl Log {
         Ok(())
     }
 
-    /// Returns the recorded response of the key `id`, which has left memory. `position` is that of
-    /// its log record, if an archive has the key.
-    pub async fn read_key_response(
+    /// Gives `destination`, a copy of this tenant, the unexpired opaque keys of the records from `start` on.
+    /// They have no responses, which no purge of the source would erase.
+    pub(crate) async fn copy_opaque_keys(
         &self,
-        id: KeyId,
-        position: Option<Position>,
-    ) -> Result<Option<Bytes>, StorageError> {
-        match position {
-            Some(position) => self.read_archived_response(id.name, position).await,
-            None => self.read_logged_response(id.into()).await,
-        }
-    }
-
-    /// Searches the newest records of the log, as far as they are retained.
-    async fn read_logged_response(
-        &self,
-        request_id: RequestId,
-    ) -> Result<Option<Bytes>, StorageError> {
-        let positions: Vec<_> = {
-            let state = &self.lock_head().state;
-            let seals = state
-                .history
-                .iter()
-                .rev()
-                .map(|end| end.seal_position.add_slots(1));
-            let ends = std::iter::once(state.position).chain(seals);
-            let list_positions = |end: Position| {
-                let slots = (0..end.slot.get()).rev().map(Slot::new);
-                slots.map(move |slot| Position { slot, ..end })
-            };
-            (ends.take_while(|end| end.epoch >= state.first_epoch))
-                .flat_map(list_positions)
-                .take(MAX_SEARCHED_RECORD_COUNT)
-                .collect()
+        destination: &TenantBucket,
+        start: Position,
+    ) -> Result<(), StorageError> {
+        let (floor, tail_keys) = {
+            let head = self.lock_head();
+            let floor = head.manifest.state.position;
+            (
+                floor,
+                head.keys
+                    .list_opaque_keys(floor.max(start), head.state.position),
+            )
         };
-        let mut records = stream::iter(positions)
-            .map(|position| Self::read_record(&self.bucket, position, Priority::Commit))
-            .buffered(SEARCH_CONCURRENCY);
-        while let Some(Some(record)) = records.try_next().await? {
-            let mut records =
-                (record.get_commits().iter()).flat_map(|commit| &commit.idempotency_records);
-            if let Some(found) = records.find(|record| record.request_id == request_id) {
-                return Ok(found.response.clone());
+        let mut keys = Vec::new();
+        if start < floor {
+            let archives = self.list_retained_key_archives().await?.into_iter();
+            let mut archives = stream::iter(archives.filter(|name| name.position >= start))
+                .map(|name| self.bucket.read_key_archive(name))
+                .buffered(READ_CONCURRENCY);
+            while let Some(archive) = archives.try_next().await? {
+                let is_new = |key: &ArchivedKey| (start..floor).contains(&key.position);
+                keys.extend(archive.into_iter().filter(is_new).map(remove_response));
             }
         }
-        Ok(None)
+        keys.extend(tail_keys.into_iter().map(remove_response));
+        destination.add_key_archive(keys).await
+    }
+
+    /// Returns the recorded response of `key`, which has left memory. `position` is that of its log record.
+    pub async fn read_key_response(
+        &self,
+        key: RequestKey,
+        position: Option<Position>,
+    ) -> Result<Option<Bytes>, StorageError> {
+        match (position, key.origin) {
+            (Some(position), None) => self.read_archived_response(key.id.name, position).await,
+            _ => self.read_logged_response(key.id.into(), position).await,
+        }
     }
 
     async fn read_archived_response(

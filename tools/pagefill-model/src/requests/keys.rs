@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pagefill_format::{
     ArchivedKey, Commit, Epoch, EpochEnd, HistoryMark, IdempotencyRecord, KeyHistory, KeyId,
     KeyLookup, KeyOrigin, KeyOutcome, KeyQueue, LogRecord, LogState, OPAQUE_KEY_RETENTION_MS,
-    Position, RequestId, RequestKey, Txid,
+    Position, RequestId, RequestKey, Slot, Txid,
 };
 use pagefill_protocol::keys::{CopyKind, Decision, KeyCopy, KeyTable, Submission};
 
@@ -47,6 +47,10 @@ pub enum KeyBug {
     UnarchivedDeletion,
     /// A record from before a restore counts as any other
     IgnoredRestore,
+    /// A search of the log passes over a record that it has not read
+    SkippedSearchRecord,
+    /// An application's key runs although its tenant was created after the epoch that it states
+    IgnoredEpoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +89,8 @@ pub struct KeyScenario {
     copies: [(CopyKind, CopyState); 3],
     /// The last one is the current owner.
     owners: Vec<Owner>,
+    /// Whether an opaque key states the first epoch, as through a proxy.
+    has_epoch: bool,
     /// Each record, and whether it has a transaction.
     log: Vec<(RequestId, Option<Bytes>, bool)>,
     archive: Vec<ArchivedKey>,
@@ -113,6 +119,7 @@ pub enum KeyStep {
     Store,
     CommitOtherRequest,
     ExpireKeys,
+    SearchLog,
     TakeOver {
         has_history: bool,
     },
@@ -128,7 +135,7 @@ impl KeyScenario {
         };
         let txid = Txid::FIRST + u64::from(bug == Some(KeyBug::PositionAtFloor));
         let origins = [None, origin(None), origin(Some((Epoch::ZERO, txid)))];
-        let create_state = |origin: Option<KeyOrigin>, last_kind| {
+        let create_state = |(origin, has_epoch): (Option<KeyOrigin>, bool), last_kind| {
             let first_kind = origin.map_or(CopyKind::Repeat, |_| CopyKind::First);
             Self {
                 bug,
@@ -136,6 +143,7 @@ impl KeyScenario {
                 copies: [first_kind, CopyKind::Repeat, last_kind]
                     .map(|kind| (kind, CopyState::Unsent)),
                 owners: vec![Owner::default()],
+                has_epoch,
                 log: Vec::new(),
                 archive: Vec::new(),
                 discontinuity: None,
@@ -145,7 +153,8 @@ impl KeyScenario {
             }
         };
         let last_kinds = [CopyKind::Repeat, CopyKind::Settle];
-        (origins.into_iter())
+        (origins.into_iter().map(|origin| (origin, false)))
+            .chain([(None, true)])
             .flat_map(|origin| last_kinds.map(|kind| create_state(origin, kind)))
             .collect()
     }
@@ -274,11 +283,15 @@ impl KeyScenario {
     fn deliver_copy(&mut self, copy_index: usize, owner_index: usize) {
         let (copy, bug) = (self.get_copy(copy_index), self.bug);
         let state = self.get_log_state(owner_index);
+        let is_obsolete = self.has_epoch
+            && state.has_discontinuity_after(Epoch::ZERO)
+            && !self.has_bug(KeyBug::IgnoredEpoch);
         let Owner { table, history, .. } = &mut self.owners[owner_index];
         table.remove_expired_entries(Default::default(), |name, txid| {
             state.txid > txid || history.has_key(name) || bug == Some(KeyBug::ForgottenSubmission)
         });
         let look_up_key = || match history.look_up_key(&copy.key, &state) {
+            _ if is_obsolete => KeyLookup::Obsolete,
             KeyLookup::Undecidable if bug == Some(KeyBug::IgnoredFloor) => KeyLookup::Absent,
             lookup => lookup,
         };
@@ -318,6 +331,38 @@ impl KeyScenario {
         }
     }
 
+    /// Lets the current owner read the newest record that its history lacks.
+    fn search_log(&mut self) {
+        let last_index = self.owners.len() - 1;
+        let state = self.get_log_state(last_index);
+        let start = self.discontinuity.map_or(0, |(_, start)| start);
+        let is_skipped = self.has_bug(KeyBug::SkippedSearchRecord);
+        let history = &mut self.owners[last_index].history;
+        // The search keeps no key from expiring.
+        let end = history.begin_search(0).expect("the history has room");
+        let slot = end
+            .slot
+            .get()
+            .checked_sub(1)
+            .filter(|_| end.epoch == state.position.epoch);
+        let Some(slot) = slot else { return };
+        let (request_id, response, _) = self.log[start + slot as usize].clone();
+        let record = IdempotencyRecord {
+            request_id,
+            response,
+        };
+        let commit = Commit {
+            timestamp_ms: KEY_TIME_MS,
+            idempotency_records: Vec::from_iter((!is_skipped).then_some(record)),
+            ..Commit::default()
+        };
+        let position = Position {
+            slot: Slot::new(slot),
+            ..end
+        };
+        history.add_searched_records(end, &[(position, LogRecord::Commit(commit))], &state);
+    }
+
     fn take_over(&mut self, has_history: bool) {
         let (mut history, record_count) = (self.owners[0].history.clone(), self.log.len());
         self.owners.push(Owner {
@@ -344,6 +389,15 @@ impl KeyScenario {
         let is_commit = |(request_id, _, has_changes): &&(RequestId, _, bool)| {
             *request_id == KEY_ID.into() && *has_changes
         };
+        let is_in_next_tenant = match self.discontinuity {
+            Some((Discontinuity::Recreation, start)) => {
+                self.log[start..].iter().any(|record| is_commit(&record))
+            }
+            _ => false,
+        };
+        if is_in_next_tenant && (self.has_epoch || self.key.origin.is_some()) {
+            return Err("the request was applied in a later tenant of its name");
+        }
         match (
             self.log.iter().filter(is_commit).count(),
             &self.final_outcome,
@@ -402,6 +456,7 @@ impl Scenario for KeyScenario {
         );
         // An opaque key is promised only until it expires.
         steps.extend(self.key.origin.map(|_| KeyStep::ExpireKeys));
+        steps.extend(self.key.origin.map(|_| KeyStep::SearchLog));
         if last_index == 0 {
             steps.extend([true, false].map(|has_history| KeyStep::TakeOver { has_history }));
             steps.extend(
@@ -463,6 +518,7 @@ impl Scenario for KeyScenario {
                 let now_ms = KEY_TIME_MS + OPAQUE_KEY_RETENTION_MS + 1;
                 (self.owners[last_index].history).remove_expired_keys(Position::default(), now_ms);
             }
+            KeyStep::SearchLog => self.search_log(),
             KeyStep::TakeOver { has_history } => self.take_over(has_history),
             KeyStep::Discontinue(kind) => {
                 self.discontinuity = Some((kind, self.log.len()));

@@ -50,6 +50,12 @@ pub enum SettlementBug {
     IgnoredDeadline,
     /// A client reports an unknown outcome before its key's deadline
     ReportBeforeDeadline,
+    /// A client does not wait out the deadline of a renewal that it has sent
+    ReportBeforeRenewedDeadline,
+    /// A client takes a gateway's refusal of its settlement for the owner's answer
+    SettledByGateway,
+    /// A client's deadline is in the time of a clock that is ahead of the store's
+    ClientClockAhead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,8 +82,11 @@ enum ReadState {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SettlementScenario {
     bug: Option<SettlementBug>,
-    /// Whether the write has `KEY_DEADLINE`. Its client then loses it only after that.
+    /// Whether the write has `KEY_DEADLINE`. Its client then loses it only after that, or after its renewal.
     is_timed: bool,
+    /// The latest deadline that the client has sent for its key, and the latest that the owner has.
+    sent_key_deadline: u64,
+    key_deadline: u64,
     time: u64,
     /// The router has died, or has reported an unknown outcome. Only then do reads begin.
     is_write_lost: bool,
@@ -106,6 +115,9 @@ pub enum SettlementStep {
     AdvanceTime,
     GrantRenewal,
     DeliverRenewal,
+    RenewKey,
+    DeliverKeyRenewal,
+    RefuseSettlement,
     KillRouter,
     ReportUnknown,
     AdvanceWrite,
@@ -131,6 +143,8 @@ impl SettlementScenario {
         let mut state = Self {
             bug,
             is_timed: false,
+            sent_key_deadline: KEY_DEADLINE,
+            key_deadline: KEY_DEADLINE + u64::from(bug == Some(SettlementBug::ClientClockAhead)),
             time: 0,
             is_write_lost: false,
             is_router_alive: true,
@@ -163,7 +177,7 @@ impl SettlementScenario {
     /// Returns whether the owner believes that the write's client may be waiting.
     fn is_awaited(&self) -> bool {
         match self.is_timed {
-            true => self.time < KEY_DEADLINE || self.has_bug(SettlementBug::IgnoredDeadline),
+            true => self.time < self.key_deadline || self.has_bug(SettlementBug::IgnoredDeadline),
             false => self.lease.get_deadline() > Duration::from_secs(self.time),
         }
     }
@@ -297,7 +311,13 @@ impl Scenario for SettlementScenario {
         use SettlementStep::*;
         let is_waiting = !self.is_write_lost;
         let has_expired = match self.is_timed {
-            true => self.time >= KEY_DEADLINE || self.has_bug(SettlementBug::ReportBeforeDeadline),
+            true if self.has_bug(SettlementBug::ReportBeforeRenewedDeadline) => {
+                self.time >= KEY_DEADLINE
+            }
+            true => {
+                self.time >= self.sent_key_deadline
+                    || self.has_bug(SettlementBug::ReportBeforeDeadline)
+            }
             false => self.time >= self.granted_deadline || self.has_bug(SettlementBug::EarlyReport),
         };
         let has_lease = !self.is_timed;
@@ -324,6 +344,15 @@ impl Scenario for SettlementScenario {
                 DeliverRenewal,
                 has_lease && self.write != WriteState::InTransit,
             ),
+            (
+                RenewKey,
+                self.is_timed && is_waiting && self.sent_key_deadline < MAX_TIME,
+            ),
+            (
+                DeliverKeyRenewal,
+                self.key_deadline < self.sent_key_deadline,
+            ),
+            (RefuseSettlement, self.is_timed && is_waiting),
             (KillRouter, has_lease && is_waiting),
             (ReportUnknown, is_waiting && has_expired),
             (AdvanceWrite, true),
@@ -369,6 +398,9 @@ impl Scenario for SettlementScenario {
             AdvanceTime => self.time += 1,
             GrantRenewal => self.granted_deadline += 1,
             DeliverRenewal => self.lease.renew(Duration::from_secs(self.granted_deadline)),
+            RenewKey => self.sent_key_deadline += 1,
+            DeliverKeyRenewal => self.key_deadline = self.sent_key_deadline,
+            RefuseSettlement => self.is_write_lost = self.has_bug(SettlementBug::SettledByGateway),
             KillRouter => (self.is_router_alive, self.is_write_lost) = (false, true),
             ReportUnknown => self.is_write_lost = true,
             AdvanceWrite => self.advance_write(),

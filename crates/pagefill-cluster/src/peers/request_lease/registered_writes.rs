@@ -48,7 +48,9 @@ impl Write {
     /// Returns whether its client may still be waiting for it.
     fn is_awaited(&self) -> bool {
         match self.deadline {
-            Some(deadline) => self.lease.table.read_time() < deadline,
+            Some(deadline) => {
+                self.lease.table.read_time() < deadline.max(*self.lease.renewed_key_deadline.lock())
+            }
             None => self.lease.is_valid(),
         }
     }
@@ -101,6 +103,15 @@ impl Drop for WriteRegistration {
 }
 
 impl RequestLease {
+    /// Lets the request's timed writes begin to commit within `get_timeout()`, also if their deadline has
+    /// passed. The client reports no unknown outcome before a deadline that it has sent.
+    pub fn renew_key_deadline(&self, get_timeout: impl FnOnce() -> Duration) {
+        // Read first, so that a pause in between shortens the deadline.
+        let deadline = self.table.read_time().saturating_add(get_timeout());
+        let mut renewed_deadline = self.renewed_key_deadline.lock();
+        *renewed_deadline = deadline.max(*renewed_deadline);
+    }
+
     /// Returns the registration of the request's last run, if it had one. That run may have ended.
     pub fn get_registration(&self) -> Option<Weak<WriteRegistration>> {
         self.registration.lock().clone()

@@ -5,14 +5,15 @@ use axum::response::{ErrorResponse, IntoResponse, Response};
 use pagefill_cluster::{Grant, IdempotencyKey};
 use pagefill_format::TenantName;
 use pagefill_hrana::CLIENT_HEADER;
+use pagefill_hrana::keys::ATTEMPT_HEADER;
 use pagefill_sql::ClientProfile;
 use serde::de::DeserializeOwned;
 
-use super::keys::parse_key;
+use super::keys::{convert_deadline, parse_key, parse_limits};
 use super::refused_drivers::{check_python_request, identify_driver};
 use super::scheduling::{may_refuse_unparsed, parse_deadline};
 use crate::buffer_budget::Reservation;
-use crate::request_body::read_body;
+use crate::request_body::{discard_chunks, read_body};
 use crate::sql::MAX_REQUEST_BYTES;
 use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
@@ -49,7 +50,13 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         let authorize =
             || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
         let body = check_python_request(&parts, body, || authorize().is_ok()).await?;
-        let access = authorize()?.access;
+        let access = match authorize() {
+            Ok(grant) => grant.access,
+            Err(error) => {
+                discard_chunks(&mut body.into_data_stream(), MAX_REQUEST_BYTES).await;
+                return Err(error.into());
+            }
+        };
         let deadline = parse_deadline(&parts.headers);
         let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);
         let json = read_body(body, MAX_REQUEST_BYTES, |length| {
@@ -66,7 +73,16 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
             state.refusal_log.record_refusal(&tenant, driver);
             return Err(driver.create_response(&parts, &json).into());
         }
-        let key = parse_key(parts.uri.path(), &parts.headers, &json, access)?;
+        let limits = parse_limits(&parts.headers)?;
+        let key = parse_key(parts.uri.path(), &parts.headers, &json, access, limits)?;
+        // A proxy would take the key for an application's, which no copy on another path can find.
+        if state.backend.get_local().is_none() && parts.headers.contains_key(ATTEMPT_HEADER) {
+            let message =
+                "through a proxy, a request with Pagefill-Attempt must go to v3/keyed/pipeline";
+            return Err(ApiError::invalid_request(message).into());
+        }
+        // The owner tests the deadline of a key, as it must answer a late copy that has committed.
+        let store_deadline = convert_deadline(state, limits.deadline_ms.filter(|_| key.is_none()))?;
         // An earlier copy of a request with a key may have been applied.
         if key.is_none()
             && may_refuse_unparsed(&json)
@@ -82,7 +98,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         };
         let grant = Grant {
             profile,
-            deadline: deadline?,
+            deadline: deadline?.into_iter().chain(store_deadline).min(),
             ..authorize()?
         };
         Ok(Self {

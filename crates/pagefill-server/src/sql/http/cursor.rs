@@ -13,6 +13,7 @@ use tokio_util::io::ReaderStream;
 
 use super::authorized::Authorized;
 use super::expired_stream::report_stream_error;
+use super::keys::add_origin_headers;
 use crate::sql::client_state::ClientState;
 use crate::sql::stream::{BackendStream, Cursor};
 use crate::sql::tenant::Tenant;
@@ -31,28 +32,32 @@ pub(super) async fn serve_cursor(
     Authorized {
         tenant,
         grant,
+        key,
         body: CursorRequest { baton, batch },
         _reservations,
-        ..
     }: Authorized<CursorRequest>,
 ) -> Response {
     let tracked_request = (state.http_drain).track_request(baton.as_deref(), false);
     let mut stream = BackendStream {
-        backend: state.backend,
+        backend: state.backend.clone(),
         tenant,
         baton: baton.clone(),
     };
     let request = StreamRequest::SpoolBatch { batch };
-    let result = stream.open_cursor(request, grant).await;
+    let result = stream.open_keyed_cursor(request, grant, key).await;
     let next_baton = result.as_ref().map(|_| stream.baton.as_deref());
     tracked_request.finish_request(next_baton).await;
     let first_line = serde_json::json!({"baton": stream.baton, "base_url": null});
-    match result {
+    let mut response = match result {
         Ok(cursor) => {
             create_spooled_response("application/x-ndjson", format!("{first_line}\n"), cursor)
         }
         Err(error) => report_stream_error(error, baton.as_deref()),
+    };
+    if key.is_some() {
+        add_origin_headers(&state, &stream.tenant, &mut response);
     }
+    response
 }
 
 pub(super) async fn serve_dump(

@@ -2,25 +2,38 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use pagefill_client::relay::SenderLimits;
 use pagefill_cluster::{Baton, ClientAttempt, CopyKind, IdempotencyKey};
-use pagefill_format::{KeyOrigin, TenantName};
+use pagefill_format::{Epoch, KeyOrigin, TenantName};
+use pagefill_hrana::keys::{self, Renewal};
 use pagefill_sql::Access;
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use super::authorized::Authorized;
-use crate::{ApiError, AppState, ErrorKind};
+use super::scheduling::MAX_TIMEOUT_MS;
+use crate::request_body::read_body;
+use crate::sql::json::parse_json;
+use crate::sql::tenant::Tenant;
+use crate::{ApiError, AppState, ErrorKind, get_bearer_token};
 
-/// `0fdca77`, which ignores keys, has no such path.
+/// Its responses have what a client needs for a timed key.
 pub(super) const KEYED_PIPELINE_PATH: &str = "/v3/keyed/pipeline";
-const KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
-const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("pagefill-attempt");
-const TIME_HEADER: HeaderName = HeaderName::from_static("pagefill-time");
-const POSITION_HEADER: HeaderName = HeaderName::from_static("pagefill-position");
-const REFUSAL_HEADER: HeaderName = HeaderName::from_static("pagefill-key-refused");
+pub(super) const KEYED_CURSOR_PATH: &str = "/v3/keyed/cursor";
+pub(super) const RENEWAL_PATH: &str = "/v3/keyed/renewal";
+const KEY_HEADER: HeaderName = HeaderName::from_static(keys::KEY_HEADER);
+const ATTEMPT_HEADER: HeaderName = HeaderName::from_static(keys::ATTEMPT_HEADER);
+const DEADLINE_HEADER: HeaderName = HeaderName::from_static(keys::DEADLINE_HEADER);
+const EPOCH_HEADER: HeaderName = HeaderName::from_static(keys::EPOCH_HEADER);
+const TIME_HEADER: HeaderName = HeaderName::from_static(keys::TIME_HEADER);
+const POSITION_HEADER: HeaderName = HeaderName::from_static(keys::POSITION_HEADER);
+const REFUSAL_HEADER: HeaderName = HeaderName::from_static(keys::KEY_REFUSED_HEADER);
 const MAX_KEY_BYTES: usize = 255;
+const MAX_RENEWAL_BYTES: usize = 1024;
 /// No transaction stays idle for longer by default.
 const MAX_HEARTBEAT_TIMEOUT_MS: u64 = 3_600_000;
 
@@ -61,12 +74,64 @@ fn parse_attempt(value: &HeaderValue) -> Option<ClientAttempt> {
     })
 }
 
+/// Returns the limits that a request without a timed key states in `headers`.
+pub(crate) fn parse_limits(headers: &HeaderMap) -> Result<SenderLimits, ApiError> {
+    let parse_number = |name: HeaderName| {
+        let parse_value = |value: &HeaderValue| {
+            let number = value.to_str().ok().and_then(|text| text.parse().ok());
+            number.ok_or_else(|| {
+                ApiError::invalid_request(format!(
+                    "invalid {name} {value:?}: expected a whole number"
+                ))
+            })
+        };
+        headers.get(&name).map(parse_value).transpose()
+    };
+    let limits = SenderLimits {
+        deadline_ms: parse_number(DEADLINE_HEADER)?,
+        epoch: parse_number(EPOCH_HEADER)?,
+    };
+    if limits.deadline_ms.or(limits.epoch).is_some() && headers.contains_key(ATTEMPT_HEADER) {
+        return Err(ApiError::invalid_request(
+            "a request with Pagefill-Attempt must not have Pagefill-Deadline or Pagefill-Epoch",
+        ));
+    }
+    if limits.epoch.is_some() && !headers.contains_key(KEY_HEADER) {
+        return Err(ApiError::invalid_request(
+            "a request with Pagefill-Epoch needs an Idempotency-Key",
+        ));
+    }
+    Ok(limits)
+}
+
+/// Returns the instant at which the store's clock reaches `deadline_ms`. A proxy passes it on instead.
+pub(super) fn convert_deadline(
+    state: &AppState,
+    deadline_ms: Option<u64>,
+) -> Result<Option<Instant>, ApiError> {
+    let now = Instant::now();
+    let read_clock = || state.backend.get_local()?.get_deadline_time_ms();
+    let Some((deadline_ms, time_ms)) = deadline_ms.and_then(|value| Some((value, read_clock()?)))
+    else {
+        return Ok(None);
+    };
+    if deadline_ms <= time_ms {
+        let message = format!(
+            "Pagefill-Deadline has passed by {} ms, and nothing was applied",
+            time_ms - deadline_ms
+        );
+        return Err(ErrorKind::Unavailable.with_message(message).into());
+    }
+    Ok(now.checked_add(Duration::from_millis(deadline_ms - time_ms)))
+}
+
 /// Returns the key of a request to `path` with `headers` and `body`, if it has one.
 pub(super) fn parse_key(
     path: &str,
     headers: &HeaderMap,
     body: &[u8],
     access: Access,
+    limits: SenderLimits,
 ) -> Result<Option<IdempotencyKey>, ApiError> {
     let attempt = headers.get(ATTEMPT_HEADER);
     let mut values = headers.get_all(KEY_HEADER).iter();
@@ -79,7 +144,11 @@ pub(super) fn parse_key(
             ));
         }
     };
-    if !path.ends_with("/pipeline") {
+    let is_supported = match attempt {
+        Some(_) => path.ends_with("/pipeline") || path == KEYED_CURSOR_PATH,
+        None => path.ends_with("/pipeline") || path == RENEWAL_PATH,
+    };
+    if !is_supported {
         return Err(ApiError::invalid_request(
             "Idempotency-Key is supported only on v2/pipeline and v3/pipeline",
         ));
@@ -104,11 +173,10 @@ pub(super) fn parse_key(
             ))
         })
     });
-    Ok(Some(IdempotencyKey::new(
-        text,
-        body,
-        access,
-        attempt.transpose()?,
+    let key = IdempotencyKey::new(text, body, access, attempt.transpose()?);
+    Ok(Some(key.with_limits(
+        limits.deadline_ms,
+        limits.epoch.map(Epoch::new),
     )))
 }
 
@@ -137,6 +205,38 @@ pub(super) fn add_origin_headers(state: &AppState, tenant: &TenantName, response
             value.expect("the text has only digits and a period"),
         );
     }
+}
+
+/// Returns the answer to a request for the store's time, which needs no token and no server of `tenant`.
+pub(super) fn create_time_response(state: &AppState, tenant: &TenantName) -> Response {
+    let origin = (state.backend.get_local()).and_then(|backend| backend.get_key_origin(tenant));
+    let header = origin.map(|origin| [(TIME_HEADER, HeaderValue::from(origin.time_ms))]);
+    (StatusCode::NO_CONTENT, header, ()).into_response()
+}
+
+/// A token's expiry does not end a request that has started, so it does not refuse that request's renewals.
+pub(super) async fn serve_renewal(
+    State(state): State<AppState>,
+    Tenant(tenant): Tenant,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<StatusCode, ApiError> {
+    let started_at = jsonwebtoken::get_current_timestamp().saturating_sub(MAX_TIMEOUT_MS / 1000);
+    let token = get_bearer_token(&headers);
+    let grant = (state.authenticator).authorize_tenant_at(token, &tenant, started_at)?;
+    let json = read_body(body, MAX_RENEWAL_BYTES, |_| Ok(())).await?;
+    let key = parse_key(
+        RENEWAL_PATH,
+        &headers,
+        &json,
+        grant.access,
+        SenderLimits::default(),
+    )?;
+    let body: Renewal = parse_json(json).await?;
+    let (key, backend) = (key.zip(state.backend.get_local()))
+        .ok_or_else(|| ApiError::invalid_request("a renewal needs an Idempotency-Key"))?;
+    backend.renew_key(&tenant, key, body.deadline_ms).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize)]

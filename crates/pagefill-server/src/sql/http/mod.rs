@@ -3,6 +3,7 @@
 mod authorized;
 mod cursor;
 mod expired_stream;
+mod forwarding;
 mod keys;
 mod pipeline;
 mod refusal_log;
@@ -16,6 +17,8 @@ use axum::response::Response;
 use axum::routing::{any, get, post};
 use bytes::Bytes;
 
+pub(crate) use self::forwarding::forward_driver_request;
+pub(super) use self::keys::parse_limits;
 pub(crate) use self::pipeline::answer_pipeline_request;
 pub(crate) use self::refusal_log::RefusalLog;
 use crate::{ApiError, AppState};
@@ -33,6 +36,8 @@ pub(super) fn build_router() -> Router<AppState> {
         .route("/v3/pipeline", post(pipeline::serve_pipeline))
         .route(keys::KEYED_PIPELINE_PATH, post(pipeline::serve_pipeline))
         .route("/v3/keyed/heartbeat", post(keys::serve_heartbeat))
+        .route(keys::RENEWAL_PATH, post(keys::serve_renewal))
+        .route(keys::KEYED_CURSOR_PATH, post(cursor::serve_cursor))
         .route("/v3/cursor", post(cursor::serve_cursor))
         .route("/v3-protobuf", any(reject_protobuf))
         .route("/v3-protobuf/{*endpoint}", any(reject_protobuf))

@@ -1,17 +1,18 @@
 //! Pipelines of Hrana 2 and 3.
 
+use axum::body::HttpBody;
 use axum::extract::Request;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use pagefill_format::TenantName;
+use pagefill_hrana::keys::KEY_HEADER;
 use pagefill_hrana::{PipelineRequest, PipelineResponse, StreamRequest, StreamResult};
 use pagefill_sql::{ClientProfile, find_discarded_state};
 
 use super::authorized::Authorized;
 use super::create_json_response;
 use super::expired_stream::{answer_expired_rollback, report_stream_error};
-use super::keys::{KEYED_PIPELINE_PATH, add_origin_headers};
+use super::keys::{KEYED_PIPELINE_PATH, add_origin_headers, create_time_response};
 use crate::buffer_budget::attach_reservation;
 use crate::client_routes::RouteQuery;
 use crate::sql::buffered_backend::find_baton;
@@ -39,14 +40,11 @@ pub(crate) async fn answer_pipeline_request(
         Ok(query) => query,
         Err(error) => return error.into_response(),
     };
+    let has_key = request.headers().contains_key(KEY_HEADER);
+    if keyed_tenant.is_some() && !has_key && request.body().is_end_stream() {
+        return create_time_response(state, &tenant);
+    }
     let mut response = match Authorized::read_request(state, tenant, request).await {
-        // A driver then sends its request without a key, and the proxy adds one of its own.
-        Ok(_) if keyed_tenant.is_some() && state.backend.get_local().is_none() => ApiError::new(
-            StatusCode::NOT_FOUND,
-            "NOT_FOUND",
-            "a proxy has no endpoint v3/keyed/pipeline",
-        )
-        .into_response(),
         Ok(request) => {
             let mut response = execute_pipeline(state, request).await.into_response();
             route_query.inspect(|query| query.add_route(&mut response));

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::ApiError;
 
-const MAX_TIMEOUT_MS: u64 = 24 * 3600 * 1000;
+pub(super) const MAX_TIMEOUT_MS: u64 = 24 * 3600 * 1000;
 
 /// Returns the deadline that the client has set.
 pub(super) fn parse_deadline(headers: &HeaderMap) -> Result<Option<Instant>, ApiError> {

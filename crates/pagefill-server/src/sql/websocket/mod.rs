@@ -15,12 +15,14 @@ use axum::Extension;
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
+use axum::http::HeaderMap;
 use axum::response::Response;
 use futures::stream::SplitStream;
 use futures::{SinkExt, StreamExt};
 use pagefill_cluster::{Grant, run_parser};
 use pagefill_format::TenantName;
 use pagefill_hrana::Error;
+use pagefill_hrana::keys::{DEADLINE_HEADER, KEY_HEADER};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
@@ -111,8 +113,15 @@ pub(super) async fn accept_upgrade(
     State(state): State<AppState>,
     Tenant(tenant): Tenant,
     Extension(read_limit): Extension<ReadLimit>,
+    headers: HeaderMap,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
+    let mut unsupported_names = [KEY_HEADER, DEADLINE_HEADER].into_iter();
+    if let Some(name) = unsupported_names.find(|name| headers.contains_key(*name)) {
+        return Err(ApiError::invalid_request(format!(
+            "a WebSocket does not support the header {name}; POST the request to v2/pipeline or v3/pipeline"
+        )));
+    }
     let upgrade = upgrade.map_err(|rejection| {
         ApiError::invalid_request(format!(
             "expected a WebSocket handshake, or a POST to v2/pipeline: {rejection}"

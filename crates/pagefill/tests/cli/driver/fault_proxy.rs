@@ -15,6 +15,7 @@ use crate::fixture::TIMEOUT;
 
 const RESTART_BATON_HEADER: &str = "x-pagefill-restart-baton";
 const KEY_HEADERS: [&str; 3] = ["pagefill-time", "pagefill-position", "pagefill-key-refused"];
+const OBSOLETE_KEY_BODY: &str = r#"{"code": "OUTCOME_UNKNOWN", "message": "the key is obsolete"}"#;
 
 /// What the client gets instead of the server's response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +46,8 @@ pub struct State {
     pub closed_count: usize,
     /// Behaves as a server that cannot pass on the counters of an expired stream.
     pub removes_restart_baton: bool,
-    /// Otherwise it behaves as `0fdca77`, which has no endpoint for keyed requests.
-    pub forwards_keys: bool,
+    /// Otherwise it refuses each further copy of a key as obsolete, so the driver cannot hide a fault.
+    pub forwards_repeats: bool,
     /// The latest request that was not forwarded.
     pub withheld_request: Option<reqwest::RequestBuilder>,
     fault: Option<(Fault, usize)>,
@@ -157,15 +158,26 @@ async fn serve_request(
         }
     }
     socket.read_exact(&mut body).await?;
-    if head.starts_with("GET ")
-        || (head.contains("/keyed/") && !shared.state.lock().unwrap().forwards_keys)
-    {
+    if head.starts_with("GET ") {
         socket
             .write_all(b"HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n")
             .await?;
         return Ok(true);
     }
-    let (fault, removes_restart_baton) = {
+    let is_repeat = head.contains("pagefill-attempt: ") && !head.contains("attempt: first");
+    if is_repeat && !shared.state.lock().unwrap().forwards_repeats {
+        let (text, headers) = (OBSOLETE_KEY_BODY, "pagefill-key-refused: obsolete");
+        let length = text.len();
+        let response =
+            format!("HTTP/1.1 500 \r\n{headers}\r\ncontent-length: {length}\r\n\r\n{text}");
+        socket.write_all(response.as_bytes()).await?;
+        return Ok(true);
+    }
+    // Requests for the time, heartbeats and renewals are neither counted nor failed.
+    let has_sql = !body.is_empty() && !head.contains("/heartbeat ") && !head.contains("/renewal ");
+    let (fault, removes_restart_baton) = if !has_sql {
+        (None, false)
+    } else {
         let mut state = shared.state.lock().unwrap();
         state.requests.push(String::from_utf8(body.clone())?);
         let fault = state.fault;

@@ -174,6 +174,7 @@ async fn read_is_repeated_and_never_has_an_unknown_outcome() {
 async fn lost_request_of_a_transaction_is_repeated() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_repeats = true;
     for sql in ["BEGIN IMMEDIATE", INSERTS[0], INSERTS[1], "COMMIT"] {
         proxy.inject_fault(LOST_REQUEST, 1);
         connection.execute(sql, ()).await.unwrap();
@@ -225,7 +226,8 @@ async fn commit_without_a_write_succeeds_without_a_server() {
 
 #[tokio::test]
 async fn timeout_is_an_unknown_outcome_only_for_a_commit() {
-    let proxy = Proxy::start(String::new()).await;
+    let service = Service::start(1, &[]).await;
+    let proxy = Proxy::start(service.cluster.servers[0].url()).await;
     let fault = Fault {
         is_forwarded: false,
         symptom: Symptom::Silence,

@@ -134,7 +134,7 @@ async fn transaction_with_a_failed_commit_or_earlier_temporary_table_is_not_repl
 async fn each_request_with_a_lost_response_is_applied_once() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
-    proxy.lock_state().forwards_keys = true;
+    proxy.lock_state().forwards_repeats = true;
     for symptom in [
         Symptom::ClosedSocket,
         Symptom::TruncatedBody,
@@ -163,7 +163,7 @@ async fn each_request_with_a_lost_response_is_applied_once() {
 async fn read_after_a_cancelled_write_keeps_a_late_copy_from_committing() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
-    proxy.lock_state().forwards_keys = true;
+    proxy.lock_state().forwards_repeats = true;
     let fault = Fault {
         is_forwarded: false,
         symptom: Symptom::Silence,
@@ -177,6 +177,23 @@ async fn read_after_a_cancelled_write_keeps_a_late_copy_from_committing() {
 }
 
 #[tokio::test]
+async fn refusal_of_a_gateway_proves_nothing_about_a_write() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_repeats = true;
+    for status in [400, 403, 408, 429] {
+        let symptom = Symptom::Status(status);
+        let fault = Fault {
+            symptom,
+            ..LOST_RESPONSE
+        };
+        proxy.inject_fault(fault, 1);
+        run_statements(&mut connection, &[INSERT]).await;
+    }
+    assert_eq!(query_value::<i64>(&mut connection, COUNT_ROWS).await, 4);
+}
+
+#[tokio::test]
 async fn read_of_another_client_settles_an_unknown_outcome() {
     let service = Service::start(1, &[]).await;
     let proxy = Proxy::start(service.cluster.servers[0].url()).await;
@@ -184,7 +201,7 @@ async fn read_of_another_client_settles_an_unknown_outcome() {
         .create_config(TENANT)
         .with_timeout(Duration::from_millis(500));
     let mut connection = service.client.connect(&config);
-    proxy.lock_state().forwards_keys = true;
+    proxy.lock_state().forwards_repeats = true;
     let fault = Fault {
         is_forwarded: false,
         symptom: Symptom::Silence,
@@ -213,7 +230,7 @@ async fn unknown_outcome_is_reported_no_sooner_than_2_s_after_the_deadline() {
     let proxy = Proxy::start(service.cluster.servers[0].url()).await;
     let config = proxy.create_config(TENANT).with_timeout(REQUEST_TIMEOUT);
     let mut connection = service.client.connect(&config);
-    proxy.lock_state().forwards_keys = true;
+    proxy.lock_state().forwards_repeats = true;
     let create_fault = |symptom| Fault {
         is_forwarded: false,
         symptom,
@@ -258,7 +275,7 @@ async fn transaction_is_not_replayed_after_a_restore_in_place() {
 async fn concurrent_reads_share_the_settlement_of_a_cancelled_write() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
-    proxy.lock_state().forwards_keys = true;
+    proxy.lock_state().forwards_repeats = true;
     let fault = Fault {
         is_forwarded: false,
         symptom: Symptom::Silence,
@@ -279,7 +296,7 @@ async fn concurrent_reads_share_the_settlement_of_a_cancelled_write() {
 async fn refusal_with_retry_after_is_repeated_within_a_limit() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
-    proxy.lock_state().forwards_keys = true;
+    proxy.lock_state().forwards_repeats = true;
     let fault = Fault {
         is_forwarded: false,
         symptom: Symptom::RetryAfter,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pagefill_client::Connection;
+use futures::future::join_all;
+use pagefill_client::{Config, Connection};
 use pagefill_testkit::{Server, wait_until};
 use serde_json::Value;
 
@@ -69,6 +70,29 @@ async fn migration_outlasts_the_timeouts_of_server_and_client_until_it_is_cancel
         .execute("CREATE TABLE copy (value)", ())
         .await)
         .unwrap();
+}
+
+#[tokio::test]
+async fn schema_change_commits_after_its_first_deadline() {
+    let service = Service::start(2, &["--takeover-timeout=3s"]).await;
+    let mut holder = begin_migration(&service).await;
+    // The statement waits for the write lock, through either server.
+    let create_table = async |(index, server): (usize, &Server)| {
+        let config = Config::new(&format!("{}/t/{TENANT}", server.url())).unwrap();
+        let config = config.with_seeds_only().with_timeout(CLIENT_TIMEOUT);
+        let mut connection = service.client.connect(&config);
+        let sql = format!("CREATE TABLE later_{index} (value)");
+        connection.execute(&sql, ()).await.unwrap();
+    };
+    let release_lock = async {
+        for _ in 0..4 {
+            tokio::time::sleep(CLIENT_TIMEOUT / 3).await;
+            holder.execute("SELECT 1", ()).await.unwrap();
+        }
+        holder.rollback().await;
+    };
+    let servers = service.cluster.servers.iter().enumerate();
+    tokio::join!(join_all(servers.map(create_table)), release_lock);
 }
 
 #[tokio::test]

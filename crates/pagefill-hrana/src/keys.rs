@@ -1,0 +1,24 @@
+//! The headers and bodies by which clients use idempotency keys.
+
+use serde::{Deserialize, Serialize};
+
+pub const KEY_HEADER: &str = "idempotency-key";
+/// Describes one copy of a request with a timed key.
+pub const ATTEMPT_HEADER: &str = "pagefill-attempt";
+/// The store's time after which a request without a timed key does not begin to commit.
+pub const DEADLINE_HEADER: &str = "pagefill-deadline";
+/// A request with an application's key does not run in a tenant that was created or restored after this epoch.
+pub const EPOCH_HEADER: &str = "pagefill-epoch";
+pub const TIME_HEADER: &str = "pagefill-time";
+pub const POSITION_HEADER: &str = "pagefill-position";
+pub const KEY_REFUSED_HEADER: &str = "pagefill-key-refused";
+/// Marks a response that a proxy has forwarded. The batons of its other responses reach no server.
+pub const PROXY_HEADER: &str = "pagefill-proxy";
+/// With `STREAM_EXPIRED`, the baton of a new stream that has the same counters.
+pub const RESTART_BATON_HEADER: &str = "x-pagefill-restart-baton";
+
+/// The body of `v3/keyed/renewal`.
+#[derive(Serialize, Deserialize)]
+pub struct Renewal {
+    pub deadline_ms: u64,
+}

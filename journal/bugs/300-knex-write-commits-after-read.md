@@ -1,0 +1,9 @@
+# Bug 300: a Knex write committed after the read that settled it
+
+- **Status:** fixed.
+- **Found by:** a model-run check of the drivers.
+- **Symptom:** the proxy was killed during packet loss. Knex reported `OUTCOME_UNKNOWN` at once, and TCP delivered the proxy's copy after the application's read and retry.
+- **Cause:** Knex sent no key and no deadline, and waited for nothing.
+- **Fix:** each request that can commit has a timed key, which Knex settles. In a transaction through the proxy, which replays under keys of its own, it has `Pagefill-Deadline` instead, and Knex waits that out.
+- **Test:** `tests/cases/clients/knex_unknown_outcome_commits_after_read.py`, and `tests/clients/javascript/knex-faults.ts`.
+- **Cost:** a write that follows 60 s without one first asks for the store's time. A `COMMIT` whose proxy dies fails 5 s after `timeoutMs`.
