@@ -26,6 +26,7 @@ const DEFAULT_TIMEOUT_MS = 60_000;
  */
 class Connection {
   #client;
+  #isReadOnly;
   /** @type {Transaction | undefined} */
   #transaction;
   /** @type {InstanceType<typeof PagefillError> | undefined} */
@@ -47,12 +48,16 @@ class Connection {
   lastInsertRowid = 0n;
 
   /** @param {import("./index.js").PagefillConnectionConfig} config */
-  constructor({ url, authToken, timeoutMs = DEFAULT_TIMEOUT_MS }) {
+  constructor({ url, authToken, timeoutMs = DEFAULT_TIMEOUT_MS, options }) {
     if (!/^https?:\/\//.test(url)) {
       throw new TypeError(`connection.url must be an http:// or https:// URL, not ${url}`);
     }
     const fetchRequest = (/** @type {Request} */ request) =>
       fetchPipeline(request, [...this.#settings.values()], timeoutMs, this.#mayCommit);
+    this.#isReadOnly = Boolean(options?.readonly);
+    if (this.#isReadOnly) {
+      this.#settings.set("query_only", "PRAGMA query_only = ON");
+    }
     this.#client = createClient({
       url: url.replace(/\/*$/, "/"),
       authToken,
@@ -125,7 +130,7 @@ class Connection {
       if (transaction) {
         throw new PagefillError("SQLITE_ERROR", "cannot start a transaction within a transaction");
       }
-      this.#transaction = await this.#client.transaction(statement.mode);
+      await this.#beginTransaction(statement.mode);
     } else if (statement.type === "commit" && transaction) {
       await this.#sendRequest(() => transaction.commit(), true);
       this.#transaction = undefined;
@@ -140,6 +145,23 @@ class Connection {
       const result = await this.#sendRequest((target) => target.execute({ sql, args }), mayCommit);
       this.lastInsertRowid = result.lastInsertRowid ?? this.lastInsertRowid;
       return result;
+    }
+  }
+
+  /**
+   * @param {import("@libsql/client").TransactionMode} mode
+   * @returns {Promise<void>}
+   */
+  async #beginTransaction(mode) {
+    const transaction = await this.#client.transaction(mode);
+    this.#transaction = transaction;
+    // The client sends BEGIN with the first statement, which would be too late for the write lock.
+    if (mode === "write") {
+      await this.#sendRequest(() => transaction.execute("SELECT 1"), false).catch((error) => {
+        transaction.close();
+        this.#transaction = this.#transactionError = undefined;
+        throw error;
+      });
     }
   }
 
@@ -169,6 +191,9 @@ class Connection {
    * @returns {void}
    */
   #storeSetting(name, sql) {
+    if (this.#isReadOnly && name === "query_only") {
+      return;
+    }
     // Inside a transaction, SQLite ignores the first pragma, and resets the second at its end.
     if (!this.#transaction || !["foreign_keys", "defer_foreign_keys"].includes(name)) {
       this.#settings.set(name, sql);
@@ -192,7 +217,7 @@ class Connection {
     }
     // The server refuses a pragma that ends its stream, but checks one in a batch.
     const [result] = await this.#sendRequest(() => this.#client.batch([sql, "SELECT 1"]), false);
-    this.#settings.set(name, sql);
+    this.#storeSetting(name, sql);
     return result;
   }
 

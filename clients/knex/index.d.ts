@@ -7,8 +7,12 @@ export interface PagefillConnectionConfig {
   authToken?: string;
   /** The time to wait for a response. The default is 60,000. */
   timeoutMs?: number;
-  /** With `safeIntegers`, every integer is a bigint. Otherwise only those beyond 2^53 - 1 are. */
-  options?: { safeIntegers?: boolean };
+  options?: {
+    /** Makes every write fail with `SQLITE_READONLY`. */
+    readonly?: boolean;
+    /** Makes every integer a bigint. Otherwise only those beyond 2^53 - 1 are. */
+    safeIntegers?: boolean;
+  };
 }
 
 /** The value of `client` in Knex's configuration. */
