@@ -9,4 +9,5 @@
 - **Rejected:** looking each token up in the schema costs time in every statement, and keeps a value that equals a name.
 - **Tests:** `tests/cases/administration/status_shows_sql_values_to_read_only_admin.py`,
   `tests/cases/administration/usage_lists_double_quoted_values.py`, and those of `crates/pagefill-sql/src/statement_shape.rs`.
-- **Cost:** an unqualified quoted column, as in `SELECT "id" FROM "t"`, is listed as `?`.
+- **Cost:** an unqualified quoted column, as in `SELECT "id" FROM "t"`, is listed as `?`. A shape takes 0.15 µs instead of 0.12,
+  and with eight quoted names 0.38 instead of 0.25.

@@ -85,6 +85,19 @@ pub fn has_write_statement(requests: &[StreamRequest], stored_sql: &StoredSql) -
     has_write
 }
 
+/// Like [`has_write_statement`], except for statements that create a temporary object.
+pub fn needs_write_lock(requests: &[StreamRequest], stored_sql: &StoredSql) -> bool {
+    let mut needs_lock = false;
+    stored_sql.visit_statements(requests, |sql, _| {
+        needs_lock = needs_lock
+            || sql.iter_statements().any(|statement| match statement.kind {
+                StatementKind::SchemaWrite => statement.is_schema_change(),
+                kind => kind.is_write() || kind == StatementKind::BeginWrite,
+            });
+    });
+    needs_lock
+}
+
 /// Returns whether a statement of `requests` changes the schema or is a VACUUM.
 pub fn has_schema_change(requests: &[StreamRequest], stored_sql: &StoredSql) -> bool {
     let mut has_change = false;

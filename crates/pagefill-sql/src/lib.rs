@@ -49,7 +49,7 @@ pub use failure::{FileFailure, LostResult, OverdueCause};
 pub use fault::{Fault, FaultScope, record_fault};
 pub use intent::{
     Intent, classify_requests, has_schema_change, has_write_statement, may_commit,
-    may_read_after_commit,
+    may_read_after_commit, needs_write_lock,
 };
 pub use limits::Limits;
 pub use pacing::{CANCELLATION_CAUSE, Pacer, PageAccess};

@@ -37,6 +37,8 @@ pub struct Workload {
     pub requests: Vec<StreamRequest>,
     pub stored_sql: StoredSql,
     pub intent: Intent,
+    /// Whether the write lock should be taken before the run. Otherwise SQLite asks for it if it writes.
+    pub needs_write_lock: bool,
     pub profile: ClientProfile,
     /// How many result rows a pass returns, from which further statements are predicted.
     pub(crate) predicted_row_count: usize,
@@ -50,8 +52,11 @@ impl Workload {
         profile: ClientProfile,
         stored_sql: StoredSql,
     ) -> Self {
+        let intent = classify_requests(&requests);
         Self {
-            intent: classify_requests(&requests),
+            intent,
+            needs_write_lock: intent == Intent::Write
+                && pagefill_sql::needs_write_lock(&requests, &stored_sql),
             requests,
             profile,
             stored_sql,

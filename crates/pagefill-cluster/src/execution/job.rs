@@ -127,7 +127,7 @@ impl Job {
     }
 
     pub fn needs_write_lock(&self) -> bool {
-        self.workload.intent == Intent::Write
+        self.workload.needs_write_lock
             && self.grant.access == Access::ReadWrite
             && !self.holds_write_lock()
     }
