@@ -3,8 +3,6 @@
 //! A driver that does not name itself is identified by the exact bytes of its encoding, so that
 //! other programs can send the same requests. `journal/refused-drivers.md` has the evidence.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
@@ -13,10 +11,8 @@ use axum::response::{ErrorResponse, IntoResponse, Response};
 use pagefill_hrana::{CLIENT_HEADER, PipelineResponse};
 
 use crate::ApiError;
-use crate::request_body::read_chunk;
+use crate::request_body::discard_chunks;
 use crate::sql::MAX_REQUEST_BYTES;
-
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The starts of `django-libsql-backend`'s requests. A proxy may have replaced or removed its `User-Agent`.
 const DJANGO_PREFIXES: [&[u8]; 2] = [
@@ -125,9 +121,7 @@ pub(super) async fn check_python_request(
         return Ok(body);
     }
     // It also hides the reset that an early response causes.
-    let mut chunks = body.into_data_stream();
-    let discard_body = async { while let Ok(Some(_)) = read_chunk(&mut chunks).await {} };
-    _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
+    discard_chunks(&mut body.into_data_stream(), usize::MAX).await;
     Err(create_script_error().into())
 }
 
