@@ -1,8 +1,8 @@
 """One `insert()` of Eloquent adds two rows and succeeds, if the connection is reset before its response.
 
-Eloquent repeats any statement whose error contains "reset by peer". The C library puts that text in the
-`OUTCOME_UNKNOWN` of a write without a key: on a server of `0fdca77`, or with `--proxy` on a current server behind
-`pagefill proxy`. `--control` closes the connection without a reset. It needs `php-illuminate-database`.
+Eloquent repeats any statement whose error contains "reset by peer". The C library put that text in the
+`OUTCOME_UNKNOWN` of a write without a key, as with `--proxy` behind `pagefill proxy`. Every write now has a key, under
+which the library repeats it. `--control` closes the connection without a reset. It needs `php-illuminate-database`.
 """
 
 import contextlib
@@ -60,8 +60,7 @@ def start_balancer(target: tuple[str, int], sends_reset: bool) -> None:
 def check_row_count(cluster: Cluster, is_control: bool) -> str:
     uses_proxy = "--proxy" in sys.argv
     cluster.start_store()
-    binary = BINARY if uses_proxy else os.environ["PAGEFILL_0FDCA77_BINARY"]
-    server = cluster.start_server("s1", *SERVER_FLAGS, binary=binary)
+    server = cluster.start_server("s1", *SERVER_FLAGS)
     cluster.call_admin("PUT", "tenants/app")
     cluster.execute_sql("app", "CREATE TABLE payments (reference)")
     if uses_proxy:
