@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{Request, Response};
+use hyper::{HeaderMap, Request, Response};
 use hyper_util::rt::TokioIo;
+use pagefill_hrana::route::CLUSTER_HEADER;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -51,10 +52,20 @@ impl Socket for TlsStream<TcpStream> {
     }
 }
 
+/// A socket, and the cluster that its peer has last named on it.
+pub(crate) struct Connection {
+    socket: Box<dyn Socket>,
+    pub cluster_id: Option<u64>,
+}
+
+pub(crate) fn parse_cluster_id(headers: &HeaderMap) -> Option<u64> {
+    u64::from_str_radix(headers.get(CLUSTER_HEADER)?.to_str().ok()?, 16).ok()
+}
+
 struct IdleSocket {
     /// A client has one allocation for each origin.
     origin: Arc<Origin>,
-    socket: Box<dyn Socket>,
+    connection: Connection,
     released_at: Instant,
 }
 
@@ -79,19 +90,28 @@ impl Transport {
         }
     }
 
-    pub fn take_idle_socket(&self, origin: &Arc<Origin>) -> Option<Box<dyn Socket>> {
+    /// With `cluster_id`, returns only a connection that has shown that cluster.
+    pub fn take_idle_socket(
+        &self,
+        origin: &Arc<Origin>,
+        cluster_id: Option<u64>,
+    ) -> Option<Connection> {
+        let is_match = |idle: &IdleSocket| {
+            Arc::ptr_eq(&idle.origin, origin)
+                && (cluster_id.is_none() || idle.connection.cluster_id == cluster_id)
+        };
         loop {
             let mut sockets = self.idle_sockets.lock().unwrap();
-            let index = (sockets.iter()).rposition(|idle| Arc::ptr_eq(&idle.origin, origin))?;
+            let index = sockets.iter().rposition(is_match)?;
             let idle = sockets.remove(index)?;
             drop(sockets);
-            if !idle.is_expired() && idle.socket.is_open() {
-                return Some(idle.socket);
+            if !idle.is_expired() && idle.connection.socket.is_open() {
+                return Some(idle.connection);
             }
         }
     }
 
-    fn release_socket(&self, origin: &Arc<Origin>, socket: Box<dyn Socket>) {
+    pub fn release_socket(&self, origin: &Arc<Origin>, connection: Connection) {
         let mut sockets = self.idle_sockets.lock().unwrap();
         while sockets.len() == MAX_IDLE_SOCKET_COUNT
             || sockets.front().is_some_and(IdleSocket::is_expired)
@@ -100,7 +120,7 @@ impl Transport {
         }
         sockets.push_back(IdleSocket {
             origin: origin.clone(),
-            socket,
+            connection,
             released_at: Instant::now(),
         });
     }
@@ -110,26 +130,31 @@ impl Transport {
         &self,
         origin: &Origin,
         record_round_trip: impl FnOnce(Duration),
-    ) -> io::Result<Box<dyn Socket>> {
+    ) -> io::Result<Connection> {
         let started_at = Instant::now();
         let stream = TcpStream::connect((origin.host.as_str(), origin.port)).await?;
         record_round_trip(started_at.elapsed());
         stream.set_nodelay(true)?;
-        Ok(match &origin.tls_name {
+        let socket: Box<dyn Socket> = match &origin.tls_name {
             Some(name) => Box::new(self.tls.connect(name, stream).await?),
             None => Box::new(stream),
+        };
+        Ok(Connection {
+            socket,
+            cluster_id: None,
         })
     }
+}
 
-    /// Returns the whole response. After an error, the server may have received the request.
+impl Connection {
+    /// Returns the whole response, and the connection if it is reusable. After an error, the server
+    /// may have received the request.
     pub async fn send_request(
-        &self,
-        origin: &Arc<Origin>,
-        mut socket: Box<dyn Socket>,
+        mut self,
         request: Request<Full<Bytes>>,
-    ) -> hyper::Result<Response<Bytes>> {
+    ) -> hyper::Result<(Response<Bytes>, Option<Self>)> {
         let (response, is_reusable) = {
-            let io = TokioIo::new(&mut socket);
+            let io = TokioIo::new(&mut self.socket);
             let (mut sender, connection) = hyper::client::conn::http1::handshake(io).await?;
             let mut connection = Box::pin(connection);
             let response = sender.send_request(request);
@@ -151,9 +176,7 @@ impl Transport {
                 }
             }
         };
-        if is_reusable {
-            self.release_socket(origin, socket);
-        }
-        Ok(response)
+        self.cluster_id = parse_cluster_id(response.headers()).or(self.cluster_id);
+        Ok((response, is_reusable.then_some(self)))
     }
 }

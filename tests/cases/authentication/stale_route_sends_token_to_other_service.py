@@ -18,7 +18,7 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.authentication import create_tenant, start_cluster
 from support.proxy import start_proxy_server
 
-CASES = [Case(bug=353, expected_failure=".")]
+CASES = [Case(bug=353)]
 REQUEST_COUNT = 20
 received_authorizations: list[str] = []
 

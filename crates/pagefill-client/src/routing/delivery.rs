@@ -284,7 +284,7 @@ impl<'a> Delivery<'a> {
         let mut copies = FuturesUnordered::new();
         let mut renewal: Option<Renewal> = None;
         let idle_socket = (router.select_target(&[]))
-            .and_then(|target| Some((target.server.take_idle_socket()?, target)));
+            .and_then(|target| Some((target.server.take_idle_socket(target.cluster_id)?, target)));
         let mut next_socket = match idle_socket {
             Some((socket, target)) => std::future::ready(Ok((target, socket))).boxed(),
             None => self.prepare_copy(Trigger::Delay(Duration::ZERO)),

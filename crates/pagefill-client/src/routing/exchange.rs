@@ -21,14 +21,14 @@ use crate::Error;
 use crate::codec::{Failure, Reply, decode_response};
 use crate::request::{Request, RequestKind};
 use crate::tls::is_tls_error;
-use crate::transport::Socket;
+use crate::transport::Connection;
 
 const MAX_CONCURRENT_CONNECT_COUNT: usize = 16;
 
-pub(super) type Connected = (Target, Box<dyn Socket>);
+pub(super) type Connected = (Target, Connection);
 
 async fn connect_target(target: Target) -> Result<Connected, Error> {
-    match target.server.connect().await {
+    match target.server.connect(target.cluster_id).await {
         Ok(socket) => Ok((target, socket)),
         Err(error) => {
             let code = if is_tls_error(&error) {
@@ -130,7 +130,7 @@ impl Router {
                 let message = format!("no response from {origin}: {cause}");
                 Failure::possibly_run(Error::new("UNAVAILABLE", message))
             })?;
-        (self.tenant).learn_from_response(response.headers(), &self.servers, &self.config);
+        (self.tenant).learn_from_response(&response, &self.servers, &self.config);
         let position = parse_position(response.headers());
         let mut result = decode_response(request, response);
         if let Ok(reply) = &mut result {

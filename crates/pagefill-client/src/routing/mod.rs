@@ -105,7 +105,11 @@ impl Servers {
     fn create_target(&self, endpoint: Arc<Endpoint>) -> Target {
         let create_server = || Server::new(endpoint.origin.clone(), self.transport.clone());
         let server = get_or_insert(&self.servers, &endpoint.origin, |_| false, create_server);
-        Target { endpoint, server }
+        Target {
+            endpoint,
+            server,
+            cluster_id: None,
+        }
     }
 
     /// Returns whether the budget allows another retry.

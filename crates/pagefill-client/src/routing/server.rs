@@ -14,12 +14,12 @@ use futures_util::future::select_all;
 use http_body_util::Full;
 use hyper::header::HOST;
 use hyper::{HeaderMap, Request, Response};
-use pagefill_hrana::route::{CLUSTER_HEADER, PEER_ALIVE_HEADER};
+use pagefill_hrana::route::PEER_ALIVE_HEADER;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Origin;
-use crate::transport::{Socket, Transport};
+use crate::transport::{Connection, Transport, parse_cluster_id};
 
 /// With two round trips, the wait for a response before the first ping, and then for that ping.
 const MIN_PING_DELAY: Duration = Duration::from_millis(3);
@@ -160,25 +160,49 @@ impl Server {
         self.health.lock().unwrap()
     }
 
-    pub fn take_idle_socket(&self) -> Option<Box<dyn Socket>> {
-        self.transport.take_idle_socket(&self.origin)
+    pub fn take_idle_socket(&self, cluster_id: Option<u64>) -> Option<Connection> {
+        self.transport.take_idle_socket(&self.origin, cluster_id)
     }
 
-    pub async fn connect(&self) -> io::Result<Box<dyn Socket>> {
-        if let Some(socket) = self.take_idle_socket() {
-            return Ok(socket);
+    /// With `cluster_id`, returns only a connection that has shown that cluster.
+    pub async fn connect(&self, cluster_id: Option<u64>) -> io::Result<Connection> {
+        if let Some(connection) = self.take_idle_socket(cluster_id) {
+            return Ok(connection);
         }
-        let record_round_trip = |sample| self.lock_health().record_round_trip(sample);
-        let result = Box::pin(self.transport.connect(&self.origin, record_round_trip)).await;
+        let result = Box::pin(self.open_connection(cluster_id)).await;
         result.inspect_err(|_| self.record_failure())
+    }
+
+    /// The address may have passed to another program since an earlier connection was verified.
+    async fn open_connection(&self, cluster_id: Option<u64>) -> io::Result<Connection> {
+        let record_round_trip = |sample| self.lock_health().record_round_trip(sample);
+        let connection = self
+            .transport
+            .connect(&self.origin, record_round_trip)
+            .await?;
+        if cluster_id.is_none() {
+            return Ok(connection);
+        }
+        let ping = self.build_ping("/ping").map_err(io::Error::other)?;
+        let (_, connection) = (connection.send_request(ping).await).map_err(io::Error::other)?;
+        self.lock_health().cluster_id = connection
+            .as_ref()
+            .and_then(|connection| connection.cluster_id);
+        (connection.filter(|connection| connection.cluster_id == cluster_id))
+            .ok_or_else(|| io::Error::other("it has not shown that it belongs to the cluster"))
     }
 
     pub async fn send_request(
         &self,
-        socket: Box<dyn Socket>,
+        connection: Connection,
         request: Request<Full<Bytes>>,
     ) -> hyper::Result<Response<Bytes>> {
-        let result = (self.transport.send_request(&self.origin, socket, request)).await;
+        let result = (connection.send_request(request).await).map(|(response, connection)| {
+            if let Some(connection) = connection {
+                self.transport.release_socket(&self.origin, connection);
+            }
+            response
+        });
         match &result {
             Ok(response) if !response.status().is_server_error() => {
                 let mut health = self.lock_health();
@@ -327,20 +351,20 @@ impl Server {
         };
         if let Some(headers) = &headers {
             let (mut health, delay) = (self.lock_health(), started_at.elapsed().min(MAX_JITTER));
-            let cluster_id = headers.get(CLUSTER_HEADER).and_then(|id| id.to_str().ok());
-            health.cluster_id = cluster_id.and_then(|id| u64::from_str_radix(id, 16).ok());
+            health.cluster_id = parse_cluster_id(headers);
             // `Health` has one receiver.
             health.record_ping(delay, verdict.receiver_count() > 1);
         }
         verdict.send_replace(Some(headers.is_some()));
     }
 
-    async fn send_ping(&self, path: &str) -> Option<HeaderMap> {
+    fn build_ping(&self, path: &str) -> hyper::http::Result<Request<Full<Bytes>>> {
         let request = Request::get(path).header(HOST, self.origin.to_string());
-        let (request, socket) = (
-            request.body(Full::default()).ok()?,
-            self.connect().await.ok()?,
-        );
+        request.body(Full::default())
+    }
+
+    async fn send_ping(&self, path: &str) -> Option<HeaderMap> {
+        let (request, socket) = (self.build_ping(path).ok()?, self.connect(None).await.ok()?);
         Some(
             self.send_request(socket, request)
                 .await
@@ -385,6 +409,35 @@ mod tests {
             tls_name: None,
         };
         Arc::new(Server::new(origin, Arc::default()))
+    }
+
+    #[tokio::test]
+    async fn each_new_connection_must_show_the_cluster() {
+        use std::io::{Read, Write};
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = create_server(listener.local_addr().unwrap().port());
+        let responder = std::thread::spawn(move || {
+            [
+                "x-pagefill-cluster: 7",
+                "x-pagefill-cluster: 8",
+                "server: other",
+            ]
+            .map(|header| {
+                let (mut socket, _) = listener.accept().unwrap();
+                assert!(socket.read(&mut [0; 1024]).unwrap() > 0);
+                write!(
+                    socket,
+                    "HTTP/1.1 200 OK\r\n{header}\r\ncontent-length: 0\r\n\r\n"
+                )
+                .unwrap();
+                socket
+            })
+        });
+        for is_member in [true, false, false] {
+            assert_eq!(server.connect(Some(7)).await.is_ok(), is_member);
+            assert_eq!(server.is_member_of(7), is_member);
+        }
+        responder.join().unwrap();
     }
 
     #[tokio::test(start_paused = true)]

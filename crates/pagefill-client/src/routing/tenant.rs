@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use hyper::HeaderMap;
+use bytes::Bytes;
+use hyper::Response;
 use hyper::header::HeaderValue;
 use pagefill_hrana::route::{NO_ROUTE, ROUTE_HEADER, Route, RouteTag};
 
@@ -19,18 +20,19 @@ use crate::config::Endpoint;
 pub(super) struct Target {
     pub endpoint: Arc<Endpoint>,
     pub server: Arc<Server>,
+    /// The cluster that a connection must show before it gets a token. `None` for a seed.
+    pub cluster_id: Option<u64>,
 }
 
 struct Member {
     id: u64,
     target: Target,
-    is_seed: bool,
 }
 
 impl Member {
     /// Returns whether the member may get a token.
-    fn is_trusted(&self, tag: RouteTag) -> bool {
-        self.is_seed || self.target.server.is_member_of(tag.cluster_id)
+    fn is_trusted(&self) -> bool {
+        (self.target.cluster_id).is_none_or(|id| self.target.server.is_member_of(id))
     }
 }
 
@@ -75,9 +77,18 @@ impl Tenant {
     }
 
     /// The latest response decides, as its server has just heard from the tenant's owner.
-    pub fn learn_from_response(&self, headers: &HeaderMap, servers: &Servers, config: &Config) {
+    pub fn learn_from_response(
+        &self,
+        response: &Response<Bytes>,
+        servers: &Servers,
+        config: &Config,
+    ) {
+        let headers = response.headers();
         if self.clock.learn_from_response(headers) {
-            self.lock_state().position = parse_position(headers);
+            // Most errors omit the position, as they do not prove that the token is valid.
+            let mut state = self.lock_state();
+            let previous = state.position.filter(|_| !response.status().is_success());
+            state.position = parse_position(headers).or(previous);
         }
         let text = headers
             .get(ROUTE_HEADER)
@@ -93,12 +104,14 @@ impl Tenant {
                 .or_else(|| (!config.uses_seeds_only).then(|| endpoint.into()))?;
             Some(Member {
                 id: member.id,
-                target: servers.create_target(endpoint),
-                is_seed: seed.is_some(),
+                target: Target {
+                    cluster_id: seed.is_none().then_some(tag.cluster_id),
+                    ..servers.create_target(endpoint)
+                },
             })
         });
         let members: Vec<_> = members.collect();
-        for member in members.iter().filter(|member| !member.is_trusted(tag)) {
+        for member in members.iter().filter(|member| !member.is_trusted()) {
             member.target.server.start_recovery();
         }
         let tag_header = HeaderValue::try_from(tag.to_string()).expect("a tag is ASCII");
@@ -132,7 +145,7 @@ impl Router {
                 .iter()
                 .filter(|member| is_included(&member.target))
             {
-                let (target, is_trusted) = (&member.target, member.is_trusted(route.tag));
+                let (target, is_trusted) = (&member.target, member.is_trusted());
                 if is_trusted && target.server.get_failure_time().is_none() {
                     return Some(target.clone());
                 }
@@ -155,7 +168,7 @@ impl Router {
     /// Returns once `server` has failed. It never does while a request has nowhere else to go.
     pub(super) async fn wait_for_failure(&self, server: &Arc<Server>) {
         let is_other = |member: &Member| !Arc::ptr_eq(&member.target.server, server);
-        let is_observer = |member: &Member, tag| is_other(member) && member.is_trusted(tag);
+        let is_observer = |member: &Member| is_other(member) && member.is_trusted();
         let has_alternative = self.config.seeds.len() > 1
             || self.config.seeds[0].origin != *server.origin
             || (self.get_route()).is_some_and(|route| route.members.iter().any(is_other));
@@ -165,10 +178,7 @@ impl Router {
         let find_observers = || {
             let route = self.get_route()?;
             let member_id = route.members.iter().find(|member| !is_other(member))?.id;
-            let observers = route
-                .members
-                .iter()
-                .filter(|member| is_observer(member, route.tag));
+            let observers = route.members.iter().filter(|member| is_observer(member));
             let servers: Vec<_> = observers
                 .map(|member| member.target.server.clone())
                 .collect();
