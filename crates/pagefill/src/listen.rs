@@ -2,11 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use clap::Args;
 use clap::builder::BoolishValueParser;
+use pagefill_cluster::Node;
 use pagefill_server::Listener;
+use tokio::signal::unix::Signal;
 
 #[derive(Args)]
 pub struct TlsOptions {
@@ -44,6 +47,35 @@ impl TlsOptions {
                 "--listen {listen} would carry tokens and data in plain text: pass --tls-cert and \
                  --tls-key, or --no-tls behind a proxy that terminates TLS"
             ),
+        }
+    }
+}
+
+/// At each of `hangups`, reloads the certificate of `listener`, and the keys of `node`.
+pub fn reload_on_hangup(
+    mut hangups: Signal,
+    node: Option<Arc<Node>>,
+    listener: &Listener,
+) -> impl Future<Output = ()> + use<> {
+    let certificate_files = listener.get_certificate_files();
+    async move {
+        while hangups.recv().await.is_some() {
+            match certificate_files.as_ref().map(|files| files.reload_files()) {
+                Some(Ok(())) => tracing::info!("reloaded the certificate"),
+                Some(Err(error)) => {
+                    let error = format!("{error:#}");
+                    tracing::error!(
+                        error,
+                        "cannot reload the certificate; the previous one stays in effect"
+                    );
+                }
+                None => {}
+            }
+            if let Some(node) = &node
+                && let Err(error) = node.keys.reload_keys().await
+            {
+                tracing::error!(%error, "cannot reload the keys; the previous ones stay in effect");
+            }
         }
     }
 }

@@ -9,9 +9,10 @@ use clap::builder::BoolishValueParser;
 use pagefill_client::Config;
 use pagefill_cluster::resolve_address;
 use pagefill_server::{AppState, Proxy, build_proxy_router};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin_client::normalize_url;
-use crate::listen::TlsOptions;
+use crate::listen::{TlsOptions, reload_on_hangup};
 use crate::process::StopSignals;
 use crate::sql_client::{create_client, create_config};
 
@@ -60,7 +61,9 @@ impl ProxyArgs {
             .context("invalid --url")?
             .has_loopback_url();
         let client = create_client(self.tls_ca.as_deref())?;
+        let hangups = signal(SignalKind::hangup())?;
         let listener = self.tls.bind_listener(self.listen)?;
+        tokio::spawn(reload_on_hangup(hangups, None, &listener));
         ensure!(
             !urls.contains(&listener.get_url()?),
             "--url must not include the proxy's own --listen {}",

@@ -9,13 +9,12 @@ use clap::Args;
 use clap::builder::BoolishValueParser;
 use pagefill_cluster::{KeySource, Node, NodeOptions, resolve_address};
 use pagefill_server::{
-    AppState, Authenticator, KeyFile, Listener, RootKey, ServerKeys, build_admin_router,
-    build_router,
+    AppState, Authenticator, KeyFile, RootKey, ServerKeys, build_admin_router, build_router,
 };
 use pagefill_store::{Store, StoreOptions};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 
-use crate::listen::TlsOptions;
+use crate::listen::{TlsOptions, reload_on_hangup};
 use crate::metrics::install_metrics_recorder;
 use crate::process::StopSignals;
 
@@ -121,7 +120,7 @@ impl ServeArgs {
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
         let max_value_size = self.node.limits.max_value_size;
         let node = Node::start(store, self.node, keys).await?;
-        tokio::spawn(reload_on_hangup(hangups, node.clone(), &listener));
+        tokio::spawn(reload_on_hangup(hangups, Some(node.clone()), &listener));
         let mut signals = StopSignals::register()?;
 
         let admin_router =
@@ -173,30 +172,4 @@ fn derive_client_url(listener_url: &str, listen: SocketAddr, node: &NodeOptions)
         listener_url.rsplit_once(':')?,
     );
     Some(format!("{scheme}://{host}:{port}"))
-}
-
-fn reload_on_hangup(
-    mut hangups: Signal,
-    node: Arc<Node>,
-    listener: &Listener,
-) -> impl Future<Output = ()> + use<> {
-    let certificate_files = listener.get_certificate_files();
-    async move {
-        while hangups.recv().await.is_some() {
-            match certificate_files.as_ref().map(|files| files.reload_files()) {
-                Some(Ok(())) => tracing::info!("reloaded the certificate"),
-                Some(Err(error)) => {
-                    let error = format!("{error:#}");
-                    tracing::error!(
-                        error,
-                        "cannot reload the certificate; the previous one stays in effect"
-                    );
-                }
-                None => {}
-            }
-            if let Err(error) = node.keys.reload_keys().await {
-                tracing::error!(%error, "cannot reload the keys; the previous ones stay in effect");
-            }
-        }
-    }
 }

@@ -11,7 +11,7 @@ import time
 from harness import BINARY, BugFound, Case, Cluster, run_case, wait_until
 from support.authentication import create_certificate, fetch_certificate
 
-CASES = [Case(bug=396, expected_failure=".")]
+CASES = [Case(bug=396)]
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:
