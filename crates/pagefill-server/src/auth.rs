@@ -51,7 +51,7 @@ pub struct Authenticator(Option<Arc<Keys>>);
 
 struct Keys {
     verifier: RwLock<Arc<Verifier>>,
-    /// Every key that the server has read, by its id. Only the first of `verifier` is used.
+    /// Every key that the server has read, by its id.
     signing_keys: RwLock<HashMap<u32, RootKey>>,
 }
 
@@ -64,7 +64,7 @@ impl Authenticator {
         })))
     }
 
-    /// Lets `key` sign tokens once `replace_keys` has made it the first.
+    /// Lets `key` sign tokens.
     pub(crate) fn add_signing_key(&self, key: &RootKey) {
         if let Some(keys) = &self.0 {
             (keys.signing_keys.write()).insert(key.derive_cluster_key().id.0, key.clone());
@@ -78,13 +78,17 @@ impl Authenticator {
         }
     }
 
-    /// Signs with the newest key. A disabled authenticator uses a well-known one, which no other accepts.
-    pub(crate) fn sign_token(&self, claims: &Claims) -> anyhow::Result<String> {
+    /// Signs with the key `key_id`, by default the newest. A disabled authenticator uses a well-known one, which no other accepts.
+    pub(crate) fn sign_token(
+        &self,
+        claims: &Claims,
+        key_id: Option<KeyId>,
+    ) -> anyhow::Result<String> {
         let Some(keys) = &self.0 else {
             return RootKey::from_secret(b"").sign_token(claims);
         };
-        let key_id = keys.verifier.read().keys.first().map(|(id, _)| id.0);
-        let key = key_id.and_then(|id| keys.signing_keys.read().get(&id).cloned());
+        let key_id = key_id.or_else(|| keys.verifier.read().keys.first().map(|(id, _)| *id));
+        let key = key_id.and_then(|id| keys.signing_keys.read().get(&id.0).cloned());
         key.context("this server has no key")?.sign_token(claims)
     }
 

@@ -15,7 +15,7 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.authentication import create_tenant
 from support.cluster import wait_for_members
 
-CASES = [Case(bug=404, expected_failure="."), Case(bug=404, flags="--reload", expected_failure=".")]
+CASES = [Case(bug=404), Case(bug=404, flags="--reload")]
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:

@@ -25,6 +25,8 @@ const KEY_CHECK_PEER_COUNT: usize = 8;
 const KEY_CHECK_DELAY: Duration = Duration::from_millis(200);
 /// A reload that removes a key waits this long for a listing of the members.
 const MEMBER_LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// The choice of a signing key waits this long for a member's keys.
+const KEY_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The keys that one server has loaded, newest first, or why they are not known or not reloaded.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -39,6 +41,33 @@ impl KeyRotation {
         self.ring
             .as_ref()
             .map_or(Vec::new(), |ring| ring.list_ids())
+    }
+
+    /// Returns the newest key that this server and every member that answers have loaded, or else
+    /// this server's newest. A silent member does not count, or its failure would make new tokens
+    /// use the key that is about to be retired.
+    pub async fn select_signing_key(&self) -> Option<KeyId> {
+        let own_ids = self.list_key_ids();
+        let newest_id = own_ids.first().copied();
+        if own_ids.len() < 2 || *self.common_key_id.lock() == newest_id {
+            return newest_id;
+        }
+        let members = self.registry.get_members();
+        let ask = |member| {
+            timeout(
+                KEY_QUERY_TIMEOUT,
+                self.peers.send_live(member, Message::ListKeys),
+            )
+        };
+        let responses = join_all(members.iter().map(ask)).await.into_iter();
+        let id_lists = Vec::from_iter(responses.filter_map(|response| match response {
+            Ok(Ok(Response::Keys(ids))) => Some(ids),
+            _ => None,
+        }));
+        let common_id =
+            (own_ids.into_iter()).find(|id| id_lists.iter().all(|ids| ids.contains(id)));
+        *self.common_key_id.lock() = common_id.filter(|_| id_lists.len() == members.len());
+        common_id.or(newest_id)
     }
 
     /// Fails if this server is starting, and most of the running servers that answer have none of its keys.

@@ -81,7 +81,8 @@ async fn issue_token(
         expiry_unix_seconds: lifetime.map(|lifetime| issued_at.saturating_add(lifetime).as_secs()),
         issued_at_unix_seconds: Some(issued_at_ms as f64 / 1000.0),
     };
-    let token = (authenticator.sign_token(&claims))
+    let key_id = node.keys.select_signing_key().await;
+    let token = (authenticator.sign_token(&claims, key_id))
         .map_err(|error| ErrorKind::Internal.with_message(error))?;
     tracing::info!(%tenant, body.read_only, ?lifetime, "issued a token");
     Ok(Json(IssuedToken { token, claims }))
