@@ -21,7 +21,7 @@ use crate::{
 
 /// A larger seal may hold commits. One that holds only its nonce is smaller.
 const MAX_EMPTY_SEAL_BYTES: u64 = 32;
-const PIN_CONCURRENCY: usize = 16;
+pub(crate) const PIN_CONCURRENCY: usize = 16;
 
 /// Unreachable objects of one tenant.
 #[must_use]

@@ -4,17 +4,18 @@
 //! deletes it reads the manifest afterwards, and restores it if it is needed.
 //! `repair_listings` undoes a deletion that arrives later still.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures::{StreamExt, stream};
 use pagefill_format::{
-    DeletedTenant, Epoch, LayerId, LogState, Manifest, TenantLifecycle, TenantName,
+    DeletedTenant, Epoch, ForkPin, LayerId, LogState, Manifest, TenantLifecycle, TenantName,
 };
 use pagefill_store::{Priority, Store};
 use tokio::time::sleep;
 
 use crate::{
     Log, StorageError, TenantBucket,
-    collection::{Inventory, find_released_pins, release_objects},
+    collection::{Inventory, PIN_CONCURRENCY, find_released_pins, release_objects},
     incremental_import::CHECKPOINT_NAME,
     reachability::Reachability,
     retention::Expiry,
@@ -231,6 +232,41 @@ impl Purge {
     }
 }
 
+/// Cancels the unfinished forks that alone keep layers of the name's deleted tenants. Their creators
+/// may have died, and one that is running fails.
+async fn cancel_pending_forks(
+    bucket: &TenantBucket,
+    manifest: &Manifest,
+) -> Result<(), StorageError> {
+    let read_fork = |pin: ForkPin| async move {
+        let fork = TenantBucket::new(&bucket.store, &pin.fork);
+        // The pin of an unreadable fork is kept.
+        let stored = fork
+            .read_existing_manifest(Priority::Maintenance)
+            .await
+            .ok();
+        let pending = stored.filter(|stored| {
+            (stored.lifecycle, stored.state.first_epoch)
+                == (TenantLifecycle::Pending, pin.fork_epoch)
+        });
+        (pin, pending.map(|pending| (fork, pending.state)))
+    };
+    let forks = stream::iter(manifest.pins.clone()).map(read_fork);
+    let forks: Vec<_> = forks.buffered(PIN_CONCURRENCY).collect().await;
+    let used_ids: BTreeSet<_> = (forks.iter().filter(|(_, pending)| pending.is_none()))
+        .flat_map(|(pin, _)| pin.layer_ids.iter().copied())
+        .collect();
+    for (pin, pending) in forks {
+        let is_purged = |id: &LayerId| is_earlier_layer(manifest, *id) && !used_ids.contains(id);
+        if let Some((fork, state)) = pending.filter(|_| pin.layer_ids.iter().any(is_purged)) {
+            write_tombstone(&fork, &state).await?;
+            // Its uploads are copies of the source's last commits.
+            sweep_deleted_tenant(&fork).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Deletes the objects of all deleted tenants of a name, except for layers that forks use.
 pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, StorageError> {
     finish_deletion(bucket).await?;
@@ -256,8 +292,9 @@ pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, Stora
     };
     bucket.request_sweep().await?;
     // This comes first, because a purged tenant may hold a pin on the layers of its own name.
-    let pins = bucket.update_manifest(drop_deleted).await?.pins;
-    let inventory = Inventory::take(bucket, find_released_pins(bucket, &pins).await).await?;
+    let purged = bucket.update_manifest(drop_deleted).await?;
+    cancel_pending_forks(bucket, &purged).await?;
+    let inventory = Inventory::take(bucket, find_released_pins(bucket, &purged.pins).await).await?;
     Ok(Purge {
         manifest: collect_earlier_tenants(bucket, inventory, |_| {}).await?.0,
         store: bucket.store.clone(),
