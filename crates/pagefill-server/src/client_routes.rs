@@ -45,10 +45,6 @@ impl<'a> RouteQuery<'a> {
 
     /// `response` must be that to a request whose token this server has accepted.
     pub fn add_route(&self, response: &mut Response) {
-        // Only the tenant's own servers know that a token is revoked.
-        if response.status() == StatusCode::UNAUTHORIZED {
-            return;
-        }
         let route = self.routes.find_route(&self.tenant, self.known_tag);
         if let Some(value) = route.and_then(|route| HeaderValue::try_from(route.to_string()).ok()) {
             response.headers_mut().insert(ROUTE_HEADER, value);

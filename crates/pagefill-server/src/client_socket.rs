@@ -8,27 +8,46 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
 const UNLIMITED: usize = usize::MAX;
+const DISCARDING: usize = usize::MAX - 1;
 
-/// The number of bytes after which reading from a `ClientSocket` fails.
+/// The number of bytes after which reading from a `ClientSocket` pauses.
 #[derive(Clone)]
-pub(crate) struct ReadLimit(Arc<AtomicUsize>);
+pub(crate) struct ReadLimit {
+    remaining_bytes: Arc<AtomicUsize>,
+    paused: Arc<Notify>,
+}
 
 impl Default for ReadLimit {
     fn default() -> Self {
-        Self(Arc::new(UNLIMITED.into()))
+        Self {
+            remaining_bytes: Arc::new(UNLIMITED.into()),
+            paused: Arc::default(),
+        }
     }
 }
 
 impl ReadLimit {
     pub fn set(&self, byte_count: usize) {
-        self.0.store(byte_count, Relaxed);
+        self.remaining_bytes.store(byte_count, Relaxed);
     }
 
+    /// This wakes no task, so the caller must be the one that reads.
     pub fn remove(&self) {
         self.set(UNLIMITED);
+    }
+
+    /// Drops all further input, so that a refused client can finish sending and read the refusal.
+    pub fn discard_input(&self) {
+        self.set(DISCARDING);
+    }
+
+    /// Returns once a read has been paused.
+    pub async fn wait_for_pause(&self) {
+        self.paused.notified().await;
     }
 }
 
@@ -73,13 +92,22 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let remaining_bytes = self.read_limit.0.load(Relaxed);
+        let remaining_bytes = self.read_limit.remaining_bytes.load(Relaxed);
         if remaining_bytes == 0 {
-            let message = "the client has sent too many bytes before its token was accepted";
-            return Poll::Ready(Err(io::Error::other(message)));
+            self.read_limit.paused.notify_one();
+            return Poll::Pending;
         }
         if remaining_bytes == UNLIMITED {
             return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        if remaining_bytes == DISCARDING {
+            loop {
+                let mut discarded = ReadBuf::new(buffer.initialize_unfilled());
+                ready!(Pin::new(&mut self.stream).poll_read(context, &mut discarded))?;
+                if discarded.filled().is_empty() {
+                    return Poll::Ready(Ok(()));
+                }
+            }
         }
         let length = remaining_bytes.min(buffer.remaining());
         let mut limited_buffer = ReadBuf::new(buffer.initialize_unfilled_to(length));

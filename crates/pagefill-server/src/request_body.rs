@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use crate::ApiError;
 use crate::listener::IDLE_TIMEOUT;
+use crate::sql::BodyBudget;
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -40,13 +41,13 @@ pub(crate) async fn discard_chunks(chunks: &mut BodyDataStream, max_bytes: usize
     _ = timeout(DISCARD_TIMEOUT, discard).await;
 }
 
-/// Calls `check_length` with the length of the body so far, whenever that grows.
+/// Extends `budget` to the length of the body so far, whenever that grows.
 ///
 /// This takes as long as the client chooses, so the caller must check its token again afterwards.
 pub(crate) async fn read_body(
     body: Body,
     max_bytes: usize,
-    mut check_length: impl FnMut(usize) -> Result<(), ApiError>,
+    mut budget: Option<&mut BodyBudget<'_>>,
 ) -> Result<Bytes, ApiError> {
     let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
     loop {
@@ -60,8 +61,11 @@ pub(crate) async fn read_body(
                 format!("the request body exceeds {max_bytes} bytes"),
             ));
         }
-        if let Err(error) = check_length(bytes.len() + chunk.len()) {
+        if let Some(budget) = &mut budget
+            && let Err(error) = budget.extend_to(bytes.len() + chunk.len()).await
+        {
             drop(bytes);
+            budget.reservations.clear();
             discard_chunks(&mut chunks, max_bytes).await;
             return Err(error);
         }

@@ -21,9 +21,9 @@ from support.proxy import start_proxy_server
 from support.websocket import HranaSocket, build_hello
 
 CASES = [
-    Case(bug=355, expected_failure="."),
-    Case(bug=355, flags="--revoked", expected_failure="."),
-    Case(bug=355, flags="--websocket", expected_failure="."),
+    Case(bug=355),
+    Case(bug=355, flags="--revoked"),
+    Case(bug=355, flags="--websocket"),
 ]
 RESOURCES = Resources(memory_gib=2)
 BODY_LENGTHS = [32 << 20] * 31 + [8 << 20] * 4 + [1 << 20] * 8 + [96 << 10] * 12

@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.authentication import create_tenant, start_cluster
 from support.http import build_pipeline, send_http
 
-CASES = [Case(bug=358, expected_failure=".")]
+CASES = [Case(bug=358)]
 
 
 def run_scenario(cluster: Cluster, is_control: bool) -> str:

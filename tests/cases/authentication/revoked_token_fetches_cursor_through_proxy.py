@@ -15,7 +15,7 @@ from support.authentication import create_tenant, issue_token, start_cluster
 from support.proxy import start_proxy_server
 from support.websocket import HranaSocket
 
-CASES = [Case(bug=354, expected_failure="."), Case(bug=354, flags="--expire", expected_failure=".")]
+CASES = [Case(bug=354), Case(bug=354, flags="--expire")]
 ROWS_SQL = "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 20000) SELECT id FROM ids"
 
 

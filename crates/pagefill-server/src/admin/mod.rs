@@ -72,7 +72,7 @@ async fn require_admin_token(
     let (parts, body) = request.into_parts();
     let authorize = || authenticator.authorize_admin(get_bearer_token(&parts.headers), required);
     authorize()?;
-    let body = read_body(body, MAX_BODY_BYTES, |_| Ok(())).await?;
+    let body = read_body(body, MAX_BODY_BYTES, None).await?;
     authorize()?;
     Ok(next.run(Request::from_parts(parts, body.into())).await)
 }

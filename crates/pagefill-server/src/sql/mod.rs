@@ -9,6 +9,7 @@ mod stream;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod token_confirmation;
 mod websocket;
 
 use axum::Router;
@@ -16,6 +17,7 @@ use axum::routing::{get, post};
 
 pub(crate) use self::buffered_backend::{BufferedBackend, Upstream};
 pub(crate) use self::http::{RefusalLog, answer_pipeline_request, forward_driver_request};
+pub(crate) use self::token_confirmation::BodyBudget;
 use crate::AppState;
 
 /// The limit on an HTTP request body and on a WebSocket message.

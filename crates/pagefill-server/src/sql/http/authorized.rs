@@ -14,9 +14,9 @@ use super::refused_drivers::{check_python_request, identify_driver};
 use super::scheduling::{may_refuse_unparsed, parse_deadline};
 use crate::buffer_budget::Reservation;
 use crate::request_body::{discard_chunks, read_body};
-use crate::sql::MAX_REQUEST_BYTES;
 use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
+use crate::sql::{BodyBudget, MAX_REQUEST_BYTES};
 use crate::{ApiError, AppState, get_bearer_token};
 
 /// A request of a supported client, whose token was checked before and after its body was read.
@@ -50,25 +50,20 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         let authorize =
             || (state.authenticator).authorize_tenant(get_bearer_token(&parts.headers), &tenant);
         let body = check_python_request(&parts, body, || authorize().is_ok()).await?;
-        let access = match authorize() {
-            Ok(grant) => grant.access,
+        let grant @ Grant { access, .. } = match authorize() {
+            Ok(grant) => grant,
             Err(error) => {
                 discard_chunks(&mut body.into_data_stream(), MAX_REQUEST_BYTES).await;
                 return Err(error.into());
             }
         };
         let deadline = parse_deadline(&parts.headers);
-        let (mut reservations, mut reserved_bytes) = (Vec::new(), 0);
-        let json = read_body(body, MAX_REQUEST_BYTES, |length| {
-            let buffers = &state.backend.buffers;
-            if let Some(reservation) = buffers.reserve_if_large(&tenant, length - reserved_bytes)? {
-                reservations.push(reservation);
-                reserved_bytes = length;
-            }
-            Ok(())
-        });
+        let token = get_bearer_token(&parts.headers);
+        let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant);
+        let json = read_body(body, MAX_REQUEST_BYTES, Some(&mut budget));
         // A response that precedes the body's end can reset the connection, which a driver may hide.
         let json = json.await?;
+        let reservations = budget.reservations;
         if let Some(driver) = identify_driver(&parts, &json) {
             state.refusal_log.record_refusal(&tenant, driver);
             return Err(driver.create_response(&parts, &json).into());

@@ -13,7 +13,7 @@ use tokio_util::io::ReaderStream;
 
 use super::authorized::Authorized;
 use super::expired_stream::report_stream_error;
-use super::keys::add_origin_headers;
+use super::keys::{add_origin_headers, is_token_accepted};
 use crate::sql::client_state::ClientState;
 use crate::sql::stream::{BackendStream, Cursor};
 use crate::sql::tenant::Tenant;
@@ -55,7 +55,8 @@ pub(super) async fn serve_cursor(
         Err(error) => report_stream_error(error, baton.as_deref()),
     };
     if key.is_some() {
-        add_origin_headers(&state, &stream.tenant, &mut response);
+        let is_authorized = is_token_accepted(&response);
+        add_origin_headers(&state, &stream.tenant, is_authorized, &mut response);
     }
     response
 }

@@ -10,6 +10,7 @@ use pagefill_cluster::Baton;
 use pagefill_hrana::keys::RESTART_BATON_HEADER;
 use pagefill_hrana::route::ROUTE_HEADER;
 use pagefill_hrana::{Batch, StreamRequest};
+use pagefill_sql::Access;
 use serde::Deserialize;
 
 use super::scheduling::parse_deadline;
@@ -17,8 +18,8 @@ use crate::request_body::read_body;
 use crate::sql::client_state::create_sender;
 use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
-use crate::sql::{MAX_REQUEST_BYTES, Upstream};
-use crate::{ApiError, AppState, Proxy};
+use crate::sql::{BodyBudget, MAX_REQUEST_BYTES, Upstream};
+use crate::{ApiError, AppState, Proxy, get_bearer_token};
 
 /// The fields of every endpoint's body.
 #[derive(Default, Deserialize)]
@@ -66,7 +67,9 @@ async fn forward_request(
     let (mut parts, body) = request.into_parts();
     let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
     let deadline = parse_deadline(&parts.headers);
-    let body = read_body(body, MAX_REQUEST_BYTES, |_| Ok(())).await?;
+    let (token, grant) = (get_bearer_token(&parts.headers), Access::ReadWrite.into());
+    let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant);
+    let body = read_body(body, MAX_REQUEST_BYTES, Some(&mut budget)).await?;
     let fields = match body.is_empty() {
         true => RequestBody::default(),
         false => parse_json(body.clone()).await?,

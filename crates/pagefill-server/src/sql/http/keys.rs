@@ -180,8 +180,20 @@ pub(super) fn parse_key(
     )))
 }
 
-/// Tells the client the origin of its next key.
-pub(super) fn add_origin_headers(state: &AppState, tenant: &TenantName, response: &mut Response) {
+/// Returns whether the `response` of the backend proves that the tenant has accepted the token.
+pub(super) fn is_token_accepted(response: &Response) -> bool {
+    use ErrorKind::{KeyObsolete, KeyRefused, StreamExpired};
+    let kind = (response.extensions().get::<ApiError>()).and_then(|error| error.kind);
+    response.status().is_success() || matches!(kind, Some(KeyRefused | KeyObsolete | StreamExpired))
+}
+
+/// Tells the client the origin of its next key, which has a position only with `is_authorized`.
+pub(super) fn add_origin_headers(
+    state: &AppState,
+    tenant: &TenantName,
+    is_authorized: bool,
+    response: &mut Response,
+) {
     let error = response.extensions().get::<ApiError>();
     let refusal = match error.and_then(|error| error.kind) {
         Some(ErrorKind::KeyRefused) => Some("undecided"),
@@ -198,7 +210,7 @@ pub(super) fn add_origin_headers(state: &AppState, tenant: &TenantName, response
         return;
     };
     headers.insert(TIME_HEADER, origin.time_ms.into());
-    if let Some((epoch, txid)) = origin.position {
+    if let Some((epoch, txid)) = origin.position.filter(|_| is_authorized) {
         let value = HeaderValue::try_from(format!("{epoch}.{txid}"));
         headers.insert(
             POSITION_HEADER,
@@ -224,7 +236,7 @@ pub(super) async fn serve_renewal(
     let started_at = jsonwebtoken::get_current_timestamp().saturating_sub(MAX_TIMEOUT_MS / 1000);
     let token = get_bearer_token(&headers);
     let grant = (state.authenticator).authorize_tenant_at(token, &tenant, started_at)?;
-    let json = read_body(body, MAX_RENEWAL_BYTES, |_| Ok(())).await?;
+    let json = read_body(body, MAX_RENEWAL_BYTES, None).await?;
     let key = parse_key(
         RENEWAL_PATH,
         &headers,

@@ -2,17 +2,21 @@
 
 use axum::body::HttpBody;
 use axum::extract::Request;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use pagefill_format::TenantName;
 use pagefill_hrana::keys::KEY_HEADER;
 use pagefill_hrana::{PipelineRequest, PipelineResponse, StreamRequest, StreamResult};
 use pagefill_sql::{ClientProfile, find_discarded_state};
+use tokio::time::Instant;
 
 use super::authorized::Authorized;
 use super::create_json_response;
 use super::expired_stream::{answer_expired_rollback, report_stream_error};
-use super::keys::{KEYED_PIPELINE_PATH, add_origin_headers, create_time_response};
+use super::keys::{
+    KEYED_PIPELINE_PATH, add_origin_headers, create_time_response, is_token_accepted,
+};
 use crate::buffer_budget::attach_reservation;
 use crate::client_routes::RouteQuery;
 use crate::sql::buffered_backend::find_baton;
@@ -44,16 +48,24 @@ pub(crate) async fn answer_pipeline_request(
     if keyed_tenant.is_some() && !has_key && request.body().is_end_stream() {
         return create_time_response(state, &tenant);
     }
-    let mut response = match Authorized::read_request(state, tenant, request).await {
+    let (mut response, is_authorized) = match Authorized::read_request(state, tenant, request).await
+    {
         Ok(request) => {
+            let deadline = request.grant.deadline;
             let mut response = execute_pipeline(state, request).await.into_response();
-            route_query.inspect(|query| query.add_route(&mut response));
-            response
+            let (is_authorized, status) = (is_token_accepted(&response), response.status());
+            // A client that still waits needs the route to try another server.
+            let may_retry = (status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
+                && deadline.is_none_or(|deadline| Instant::now() < deadline);
+            if let Some(query) = route_query.filter(|_| is_authorized || may_retry) {
+                query.add_route(&mut response);
+            }
+            (response, is_authorized)
         }
-        Err(error) => Err::<(), _>(error).into_response(),
+        Err(error) => (Err::<(), _>(error).into_response(), false),
     };
     if let Some(tenant) = keyed_tenant {
-        add_origin_headers(state, &tenant, &mut response);
+        add_origin_headers(state, &tenant, is_authorized, &mut response);
     }
     response
 }

@@ -8,6 +8,7 @@ use axum::response::Response;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tower::ServiceExt;
 
+use super::websocket_failures::sign_token;
 use super::*;
 use crate::listener::{IDLE_TIMEOUT, serve_http};
 
@@ -131,4 +132,33 @@ async fn token_is_checked_again_after_the_body() {
     let token = key.sign_token(&claims).unwrap();
     let response = server.call_router("/t/acme/v3/pipeline", &token, body);
     assert_eq!(response.await.status(), 401);
+}
+
+#[tokio::test]
+async fn revoked_token_reserves_none_of_its_tenants_buffers() {
+    let key = RootKey::from_secret(b"test secret");
+    let server = Server::start_with_budget(Authenticator::new(&key), BufferBudget::new(2 << 20));
+    let (token, sql) = (
+        sign_token(&key),
+        format!("SELECT length('{}')", "x".repeat(200_000)),
+    );
+    let refuse_token = || *server.backend.next_error.lock() = Some(ErrorKind::TokenRejected);
+    let buffers = &server.state.backend.buffers;
+    let _unconfirmed = buffers.reserve_unconfirmed(&"acme".parse().unwrap(), 1 << 20);
+    let post = |body: String| server.call_router("/t/acme/v3/pipeline", &token, body.into());
+    // This body is not JSON, so only the confirmation reaches the backend.
+    refuse_token();
+    assert_eq!(post(sql.clone()).await.status(), 401);
+    assert_eq!(post(create_pipeline(&sql).to_string()).await.status(), 200);
+
+    let request = json!({"type": "store_sql", "sql_id": 1, "sql": sql});
+    let message = json!({"type": "request", "request_id": 1, "request": request});
+    for expected_type in ["response_ok", "hello_error"] {
+        let (mut client, _) = server.connect(Some(&token)).await;
+        assert_eq!(
+            client.exchange_message(message.clone()).await["type"],
+            expected_type
+        );
+        refuse_token();
+    }
 }

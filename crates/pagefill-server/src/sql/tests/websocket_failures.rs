@@ -52,7 +52,7 @@ fn start_authenticated_server() -> (Server, String) {
     (Server::start(Authenticator::new(&key)), sign_token(&key))
 }
 
-fn sign_token(key: &RootKey) -> String {
+pub(super) fn sign_token(key: &RootKey) -> String {
     let claims = Claims {
         tenant: Some("acme".into()),
         ..Claims::default()

@@ -44,8 +44,8 @@ use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
 use crate::{ApiError, AppState};
 
-/// The limit on the bytes that are read before `hello` has succeeded.
-const MAX_HELLO_BYTES: usize = 128 << 10;
+/// The limit on the bytes that are read before the tenant has confirmed the token of `hello`.
+const MAX_UNCONFIRMED_BYTES: usize = 128 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_PING: &str = "drain";
@@ -141,7 +141,7 @@ pub(super) async fn accept_upgrade(
         .max_message_size(MAX_REQUEST_BYTES)
         .max_frame_size(MAX_REQUEST_BYTES)
         .on_upgrade(|socket| async move {
-            read_limit.set(MAX_HELLO_BYTES);
+            read_limit.set(MAX_UNCONFIRMED_BYTES);
             serve_socket(socket, state, tenant, read_limit).await;
             drop(task_token);
         }))
@@ -172,6 +172,7 @@ async fn serve_socket(
         router: Router::new(socket.clone()),
         socket: socket.clone(),
         grant: None,
+        is_confirmed: false,
         read_limit,
         outgoing,
     };
@@ -210,6 +211,7 @@ struct Connection {
     socket: Arc<SocketState>,
     /// The grant of the last `hello` that succeeded.
     grant: Option<Grant>,
+    is_confirmed: bool,
     read_limit: ReadLimit,
     router: Router,
     outgoing: mpsc::Sender<Outgoing>,
@@ -233,6 +235,17 @@ impl Connection {
                     continue;
                 }
                 message = read_message(source, &self.socket.disconnect) => message,
+                () = self.read_limit.wait_for_pause(), if !self.is_confirmed => {
+                    let Some(grant) = self.grant else {
+                        let reason = "the client has sent too many bytes before its token was accepted";
+                        return Closure::new(close_code::PROTOCOL, reason);
+                    };
+                    if let Err(error) = self.confirm_token(grant).await {
+                        self.read_limit.discard_input();
+                        return Closure::with_hello_error(close_code::POLICY, error.into());
+                    }
+                    continue;
+                }
                 () = async { sleep(drain.get_quiet_interval()).await }, if has_seen_drain => {
                     if !drain.waits_for_transactions() && !self.socket.flow.has_unanswered_request() {
                         break;
@@ -296,14 +309,29 @@ impl Connection {
         Closure::with_hello_error(close_code::AWAY, error)
     }
 
+    /// Removes the limit on reads, unless the tenant refuses the token of `grant`.
+    async fn confirm_token(&mut self, grant: Grant) -> Result<(), ApiError> {
+        if !self.is_confirmed {
+            let SocketState { state, tenant, .. } = &*self.socket;
+            let token = self.socket.token.lock().clone();
+            (state.backend.confirm_token(tenant, token.as_deref(), grant)).await?;
+            self.is_confirmed = true;
+            self.read_limit.remove();
+        }
+        Ok(())
+    }
+
     /// An error ends the connection, after the responses to the requests that were accepted.
     async fn handle_hello(&mut self, token: Option<String>) -> Result<(), ApiError> {
         let SocketState { state, tenant, .. } = &*self.socket;
-        self.grant = Some((state.authenticator).authorize_tenant(token.as_deref(), tenant)?);
+        let grant = (state.authenticator).authorize_tenant(token.as_deref(), tenant)?;
+        self.grant = Some(grant);
         state.backend.set_token(&token);
         *self.socket.token.lock() = token;
         *self.socket.latest_grant.lock() = self.grant;
-        self.read_limit.remove();
+        if !state.backend.may_refuse_grant(grant) {
+            self.confirm_token(grant).await?;
+        }
         let response = json!({"type": "hello_ok"}).to_string();
         let _is_disconnected = self.outgoing.send(Outgoing::Control(response.into())).await;
         Ok(())
@@ -326,6 +354,12 @@ impl Connection {
             Err(error) => return responder.send_result(Err(&error)).await,
         };
         let (arrived_at, token_error) = (Instant::now(), self.socket.check_token().err());
+        // Stored SQL makes a small message a large request.
+        if request_bytes > MAX_UNCONFIRMED_BYTES
+            && let Err(error) = self.confirm_token(grant).await
+        {
+            (operation, request_bytes) = (Operation::Refuse(error.into()), 0);
+        }
         let (admission, refusal) = tokio::select! {
             biased;
             admission = self.socket.flow.admit_request(request_bytes) => admission,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefill_cluster::Grant;
-use pagefill_hrana::{Error, PipelineRequest, StreamRequest, StreamResponse};
+use pagefill_hrana::{Error, StreamRequest, StreamResponse};
 use pagefill_sql::{
     Access, Boundary, ExpectedTransaction, LostResult, StreamEffects, answer_rollback,
     answer_savepoint_rollback, find_discarded_state, find_lone_auto_vacuum,
@@ -477,17 +477,12 @@ impl StreamTask {
     /// Fails if the token was no longer valid when `job` arrived. Only the backend knows of revocations.
     async fn check_revocation(&mut self, job: &Job) -> Result<(), ApiError> {
         self.check_token(job)?;
-        if self.grant.issued_at_ms.is_some() && self.grant_checked_at < Some(job.arrived_at) {
+        let BackendStream {
+            backend, tenant, ..
+        } = &self.stream;
+        if backend.may_refuse_grant(self.grant) && self.grant_checked_at < Some(job.arrived_at) {
             let started_at = Instant::now();
-            let request = PipelineRequest {
-                baton: None,
-                requests: vec![StreamRequest::Close],
-            };
-            (self
-                .stream
-                .backend
-                .execute(&self.stream.tenant, request, self.grant, None))
-            .await?;
+            backend.send_token_probe(tenant, self.grant).await?;
             self.grant_checked_at = Some(started_at);
         }
         Ok(())
