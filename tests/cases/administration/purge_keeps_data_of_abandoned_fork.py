@@ -27,7 +27,9 @@ def check_purge(cluster: Cluster, is_control: bool) -> str:
     # The sweeps then run every 10 s, and not every 10 minutes.
     cluster.run_cli("settings", "--retention", "10s", *url_flags)
     values = [secrets.token_bytes(200) for _ in range(20)]
-    import_database(cluster, "acme", "CREATE TABLE t(value)", *(f"INSERT INTO t VALUES (x'{value.hex()}')" for value in values))
+    import_database(
+        cluster, "acme", "CREATE TABLE t(value)", *(f"INSERT INTO t VALUES (x'{value.hex()}')" for value in values)
+    )
 
     # The slow write of the boot pack leaves time for the signal.
     cluster.set_store_faults({"kind": "slow", "method": "PUT", "key_contains": "/staging/boot", "delay_ms": 2000})
@@ -48,7 +50,9 @@ def check_purge(cluster: Cluster, is_control: bool) -> str:
     time.sleep(0 if is_control else 30)
     contents = b"".join(send_object_request("GET", SOURCE_BUCKET, key) for key in list_keys(SOURCE_BUCKET, "/layers/"))
     if row_count := sum(value[50:82] in contents for value in values):
-        raise BugFound(f"expected no row in the bucket, got {row_count} of {len(values)} 30 s after the purge, with no tenant")
+        raise BugFound(
+            f"expected no row in the bucket, got {row_count} of {len(values)} 30 s after the purge, with no tenant"
+        )
     return "the bucket has no row of the tenant"
 
 
