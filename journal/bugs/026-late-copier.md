@@ -15,7 +15,7 @@ The claim was checked once, before a compare-and-swap that retried on any manife
 
 No request is assumed to arrive in time.
 
-- Every change of a manifest passes through `update_copied_manifest`, which checks the claim between each read and its compare-and-swap. A server that opens a tenant whose floor `copy` wrote writes the manifest again first (`Log::open_for_serving`), which fails any write that is still in flight. Doing that for all tenants when the copy ends was rejected: it would delay the first server by the number of tenants.
+- Every change of a manifest passes through `update_copied_manifest`, which checks the claim between each read and its compare-and-swap. A server that opens a tenant whose floor `copy` wrote writes the manifest again first (now `Log::open_settled`; see bug 349), which fails any write that is still in flight. Doing that for all tenants when the copy ends was rejected: it would delay the first server by the number of tenants.
 - Before a round writes any object of a name that has no active tenant in the copy, it writes a tombstone in the epoch of the coming floor. A tenant that is created there starts after everything that the round can write.
 - A collection in the copy deletes only what no later round can need: records before the copied end, and layers that the source has released too.
 - The write version is copied by compare-and-swap, under the claim.

@@ -51,7 +51,10 @@
 - **Test:** `migration::cutover_refuses_a_zeroed_page_trailer_while_the_wal_has_every_page`.
 - **Cost:** a database that reserves 8 bytes for another purpose is refused from a `VACUUM` until its WAL restarts.
 
-## Open
+## A restored file had stale checksums
 
-Servers do not maintain the checksums, so that VFS cannot read a file that is restored from a written tenant.
-`tests/cases/migration/restored_file_has_stale_checksums.py` is the expected failure.
+- **Symptom:** that VFS failed with `SQLITE_IOERR_DATA` on a file that was restored from a written tenant.
+- **Fix:** if page 1 has 8 reserved bytes that are not all zero, a transaction sets the checksum of each page that it writes. An import that changes its copy of a file sets them too. Computing them in `restore` was rejected, as the local file would then differ from it.
+- **Test:** `tests/cases/migration/restored_file_has_stale_checksums.py`.
+- **Cost:** each write transaction reads page 1 once more.
+- **Limit:** pages that an earlier release has written stay stale until a `VACUUM` in the tenant.

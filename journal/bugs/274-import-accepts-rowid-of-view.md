@@ -41,6 +41,9 @@ renamed statement that fails is now refused too if its text has the name inside 
 This rule on tokens only has to err toward refusal, as the name is rare there. It accepts a rowid in an `INSERT`'s column list, after `AS`, and outside the query.
 It newly refuses `SELECT rowid FROM t JOIN v`. Of 940 random schemas that differ, the import accepted 4: views that fail with an error in the tenant.
 
+Those failed in both modes, which the check took for a view that fails in the source too. It now refuses one whose error has a rowid name, such as
+`SELECT oid FROM u JOIN (u JOIN t)`. Of 900 random views that work in 3.40.1 and fail in a current SQLite, `0059abb1` accepted 259, and this accepts none.
+
 **The build option** is in `.cargo/config.toml`, which `cargo build`, `cargo test`, `cargo install --path` and the Dockerfile read.
 `cargo install --git` does not, and the environment overrides it, so the binary checks its options at start. A test that links SQLite without
 the binary's `main` has the mode on.

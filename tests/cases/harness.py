@@ -225,9 +225,9 @@ class Cluster:
                 raise RuntimeError(f"{node_id} exited at start: {server.log_path.read_text()[-500:]}")
         return server
 
-    def start_servers(self, count: int, *flags: Any) -> list[Server]:
+    def start_servers(self, count: int, *flags: Any, **options: Any) -> list[Server]:
         """Start `s1` to `sCOUNT`, and wait until each lists all of them as up."""
-        servers = [self.start_server(f"s{index + 1}", *flags) for index in range(count)]
+        servers = [self.start_server(f"s{index + 1}", *flags, **options) for index in range(count)]
         for server in servers:
             wait_until(
                 lambda: sum(node["state"] == "up" for node in self.call_admin("GET", "nodes", via=server)) >= count,

@@ -293,7 +293,9 @@ class LitestreamTest(TenantTestCase):
         with closing(self.begin_long_read(path)):
             subprocess.check_output(self.build_cutover_command(path))
         wait_until(lambda: is_checkpointed(path), "Litestream checkpoints behind the fence")
-        subprocess.check_output([self.cluster.binary, "cutover", "--undo", "--force", path])
+        undo_flags = ["--undo", *self.cluster.store_flags.split(), str(path)]
+        undo = self.start_process("undo", [self.cluster.binary, "cutover", *undo_flags])
+        self.assertEqual(undo.wait(TIMEOUT_SECONDS), 0, self.read_log("undo"))
         for _ in range(3):
             commit_and_wait_for_upload()
         # Without Litestream's read lock, the third commit resets the WAL over the first two.

@@ -18,6 +18,7 @@ mod layout;
 mod log;
 mod manifest;
 mod outline;
+pub mod page_checksum;
 pub mod page_index;
 mod pointer_map;
 mod resident;
@@ -46,7 +47,8 @@ pub use layer::{
 pub use layout::{PageSource, list_tree_level};
 pub use log::{
     Commit, Durability, EpochEnd, HistoryMark, IdempotencyRecord, LogRecord, LogState,
-    MAX_HISTORY_LENGTH, NodeIdentity, Ownership, Position, RequestId, Seal, Successor,
+    MAX_HISTORY_LENGTH, MERGE_INTERVAL_MS, NodeIdentity, Ownership, Position, RequestId, Seal,
+    Successor,
 };
 pub use manifest::{
     BootPack, DeletedTenant, Discontinuity, ForkPin, Manifest, PendingRestore, RestorePoint,

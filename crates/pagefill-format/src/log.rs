@@ -14,6 +14,8 @@ use crate::{Epoch, FormatError, LayerImage, Slot, Txid, envelope::Envelope, vers
 
 pub(crate) const MAX_IDEMPOTENCY_RECORD_COUNT: usize = 2048;
 pub const MAX_HISTORY_LENGTH: usize = 1024;
+/// The entries that a commit merges are dated between the same two multiples of this.
+pub const MERGE_INTERVAL_MS: u64 = 250;
 
 /// The address of a log record.
 #[derive(

@@ -54,6 +54,12 @@ impl Activation {
         .await
     }
 
+    /// Returns whether it has created the present tenant of `bucket`.
+    pub async fn has_created(&self, bucket: &TenantBucket) -> Result<bool> {
+        Ok(self.tenant == bucket.tenant
+            && IncrementalImport::is_creator(bucket, self.reservation).await?)
+    }
+
     /// Like `cancel`, but returns whether any tenant has the name, in the import's store or in that
     /// of `options`, which differs after a recovery from a copy.
     pub async fn cancel_for_undo(&self, options: &StoreOptions) -> Result<bool> {

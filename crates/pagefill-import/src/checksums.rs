@@ -1,8 +1,13 @@
-//! The checksum that proves a copy equal to its source, page for page.
+//! The checksum that proves a copy equal to its source, and the page checksums of SQLite's checksum VFS.
+
+use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
 use crc_fast::{CrcAlgorithm, Digest};
+use pagefill_format::btree::{DATABASE_HEADER_BYTES, DatabaseHeader};
+use pagefill_format::page_checksum::{has_page_checksums, set_page_checksum};
 use pagefill_format::{PageNumber, PageSize};
+use pagefill_scratch::VerifiedFile;
 
 /// Receives the pages of a database.
 pub trait PageSink {
@@ -52,4 +57,24 @@ impl PageChecksums {
         digest.update(checksums.as_flattened());
         format!("{:016x}", digest.finalize())
     }
+}
+
+/// Recomputes the checksums of SQLite's checksum VFS, if the database `file` has them. A
+/// connection without that VFS has written to it.
+pub fn update_page_checksums(file: &VerifiedFile) -> Result<()> {
+    let mut header = [0; DATABASE_HEADER_BYTES];
+    if file.get_length() == 0 {
+        return Ok(());
+    }
+    file.read_exact_at(&mut header, 0)?;
+    let mut page = vec![0; DatabaseHeader::parse(&header)?.page_size.get()];
+    file.read_exact_at(&mut page, 0)?;
+    if has_page_checksums(&page) {
+        for offset in (0..file.get_length()).step_by(page.len()) {
+            file.read_exact_at(&mut page, offset)?;
+            set_page_checksum(&mut page);
+            file.write_all_at(&page, offset)?;
+        }
+    }
+    Ok(())
 }

@@ -15,6 +15,7 @@ use crate::stable_image::DATABASE_MAGIC;
 const DATABASE_EXTENSIONS: [&str; 3] = [".db", ".sqlite", ".sqlite3"];
 const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
 
+#[derive(Clone)]
 pub enum Source {
     File(PathBuf),
     Replica(Replica),

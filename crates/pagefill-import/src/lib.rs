@@ -5,6 +5,7 @@ mod check;
 mod checksums;
 mod cutover;
 mod discovery;
+mod existing_tenant;
 mod importer;
 mod litestream;
 mod mirror;
@@ -13,7 +14,9 @@ mod stable_image;
 mod upload;
 
 pub use activation::{ActivationOutcome, Activator};
-pub use check::{CheckOptions, EXPLAIN_SUBCOMMAND, FullTextPolicy, explain_standard_input};
+pub use check::{
+    CheckOptions, CheckPolicy, EXPLAIN_SUBCOMMAND, FullTextPolicy, explain_standard_input,
+};
 pub use cutover::{CutoverToken, cut_over_databases, undo_cutovers};
 pub use discovery::{ReplicaAccess, Source};
 pub use importer::{ImportMethod, Importer};

@@ -67,34 +67,39 @@ impl PageSink for Mirror {
 }
 
 impl Mirror {
+    pub fn create_empty() -> Result<Self> {
+        let directory = TempDir::with_prefix("pagefill-import-")?;
+        let file = File::create_new(directory.path().join("mirror.db"))?;
+        Ok(Self {
+            file: Arc::new(VerifiedFile::new(file)),
+            page_size: PageSize::DEFAULT,
+            page_count: 0,
+            changed_pages: RoaringBitmap::new(),
+            checksums: PageChecksums::default(),
+            max_unchecked_row_bytes: 0,
+            stale_indexes: Vec::new(),
+            _directory: directory,
+        })
+    }
+
     /// Returns a mirror of what `import` has uploaded, and its position in the source if that is known.
     pub async fn download(
         import: &IncrementalImport,
         progress: Progress<'_>,
     ) -> Result<(Self, Option<Vec<u8>>)> {
-        let directory = TempDir::with_prefix("pagefill-import-")?;
-        let file = File::create_new(directory.path().join("mirror.db"))?;
-        let file = Arc::new(VerifiedFile::new(file));
+        let mut mirror = Self::create_empty()?;
+        let file = mirror.file.clone();
         let (page_size, position) =
             (import.download(file.clone(), progress).await?).unwrap_or((PageSize::DEFAULT, None));
         run_blocking(move || {
             let page_count = (file.get_length() / page_size.get() as u64) as u32;
-            let (mut checksums, mut page) = (PageChecksums::default(), vec![0; page_size.get()]);
-            checksums.resize(page_size, page_count)?;
+            (mirror.page_size, mirror.page_count) = (page_size, page_count);
+            mirror.checksums.resize(page_size, page_count)?;
+            let mut page = vec![0; page_size.get()];
             for page_number in 1..=page_count {
                 file.read_exact_at(&mut page, page_size.to_byte_offset(page_number))?;
-                checksums.write_page(page_number, &page)?;
+                mirror.checksums.write_page(page_number, &page)?;
             }
-            let mirror = Self {
-                page_count,
-                changed_pages: RoaringBitmap::new(),
-                file,
-                page_size,
-                checksums,
-                max_unchecked_row_bytes: 0,
-                stale_indexes: Vec::new(),
-                _directory: directory,
-            };
             Ok((mirror, position))
         })
         .await
@@ -181,8 +186,7 @@ impl Mirror {
             if may_have_oversized_row {
                 check_row_sizes(connection, options.max_value_size)?;
             }
-            let stale_indexes =
-                check_late_changes(connection, options.full_text_policy, &stale_indexes)?;
+            let stale_indexes = check_late_changes(connection, options.policy, &stale_indexes)?;
             rebuild_stale_indexes(connection)?;
             rebuild_full_text_indexes(connection, &stale_indexes)
         })

@@ -9,6 +9,7 @@ use pagefill_scratch::VerifiedFile;
 use pagefill_sqlite::{FileError, TemporaryDatabase};
 
 use crate::check::{CheckOptions, check_database, rebuild_full_text_indexes};
+use crate::checksums::update_page_checksums;
 use crate::stable_image::check_not_fenced;
 
 /// Virtual machine instructions between two calls of `should_stop`.
@@ -47,13 +48,19 @@ pub fn check_upload(
 ) -> Result<(), UploadError> {
     let check = || {
         check_length(&file)?;
-        TemporaryDatabase::new(file)?.use_connection(|mut connection| {
-            connection.progress_handler(PROGRESS_INTERVAL, Some(should_stop))?;
-            check_not_fenced(&connection)?;
-            let stale_indexes = check_database(&connection, options)?;
-            rebuild_full_text_indexes(&connection, &stale_indexes)?;
-            anyhow::Ok(connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
-        })
+        let is_changed =
+            TemporaryDatabase::new(file.clone())?.use_connection(|mut connection| {
+                connection.progress_handler(PROGRESS_INTERVAL, Some(should_stop))?;
+                check_not_fenced(&connection)?;
+                let stale_indexes = check_database(&connection, options)?;
+                rebuild_full_text_indexes(&connection, &stale_indexes)?;
+                connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+                anyhow::Ok(!stale_indexes.is_empty())
+            })?;
+        match is_changed {
+            true => update_page_checksums(&file),
+            false => Ok(()),
+        }
     };
     check().map_err(
         |error| match error.is::<FileError>() || error.is::<std::io::Error>() {

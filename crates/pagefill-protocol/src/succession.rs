@@ -3,7 +3,7 @@
 //! Invariants:
 //! - The seal of a replicated epoch holds every acknowledged entry that is not before it in the log.
 //! - One restarted member's log, which may be an old copy, decides the end of a replicated epoch
-//!   only after both other members have answered or an operator has given them up.
+//!   only with an operator's consent, and after both other members have answered or been given up.
 //! - A seal holds an entry that no peer has only after the group is fenced.
 //! - A candidate's own entries reach the bucket only inside its seal, until that has won.
 
@@ -197,8 +197,7 @@ impl Candidate {
         let has_answered =
             |id| self.restarted_donors.contains(&id) || self.members_without_log.contains(&id);
         let has_enough_logs = |group: Group| match self.restarted_donors.len() {
-            0 if !self.accepts_loss => false,
-            0 | 1 => group.iter_members().all(has_answered),
+            0 | 1 => self.accepts_loss && group.iter_members().all(has_answered),
             _ => true,
         };
         head.group.is_some_and(|group| {

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, bail, ensure};
 use jiff::Timestamp;
 use jiff::fmt::rfc2822;
+use pagefill_format::MERGE_INTERVAL_MS;
 
 /// Larger Unix times are in milliseconds: this is the year 5138 in seconds and 1973 in milliseconds.
 const MAX_UNIX_SECONDS: i64 = 100_000_000_000;
@@ -26,6 +27,17 @@ impl TimeArgument {
         match self {
             Self::Absolute(time) => time,
             Self::Age(age) => UNIX_EPOCH + Duration::from_millis(now_ms).saturating_sub(age),
+        }
+    }
+
+    /// Like `resolve`. An age of a minute or more is rounded to a time that is exact in any tenant's history.
+    pub fn resolve_restore_time(self, now_ms: u64) -> SystemTime {
+        match self {
+            Self::Age(age) if age >= Duration::from_secs(60) => {
+                let time_ms = now_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
+                UNIX_EPOCH + Duration::from_millis(time_ms - time_ms % MERGE_INTERVAL_MS)
+            }
+            _ => self.resolve(now_ms),
         }
     }
 }

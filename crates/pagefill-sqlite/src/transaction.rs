@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefill_format::{PageNumber, PageSize};
+use pagefill_format::{
+    PageNumber, PageSize,
+    page_checksum::{has_page_checksums, set_page_checksum},
+};
 use pagefill_volume::{Snapshot, Volume, WrittenPages};
 
 use crate::FileError;
@@ -16,6 +19,8 @@ pub(crate) struct Transaction {
     pub page_count: u32,
     pub written_pages: WrittenPages,
     page_size: PageSize,
+    /// Whether the database has the page checksums of SQLite's checksum VFS. `None` until the first write.
+    has_page_checksums: Option<bool>,
 }
 
 impl Transaction {
@@ -29,6 +34,7 @@ impl Transaction {
             snapshot,
             written_pages: WrittenPages::default(),
             page_size: volume.page_size,
+            has_page_checksums: None,
         }
     }
 
@@ -85,8 +91,17 @@ impl Transaction {
             return Err(FileError::TransactionTooLarge(max_bytes));
         }
         let page_number = (offset / data.len() as u64) as PageNumber + 1;
+        let mut page = data.to_vec();
+        if self.has_page_checksums.is_none() {
+            let version = self.snapshot.read_page(1, &mut page)?;
+            self.has_page_checksums = version.map(|_| has_page_checksums(&page));
+            page.copy_from_slice(data);
+        }
+        if self.has_page_checksums == Some(true) {
+            set_page_checksum(&mut page);
+        }
         self.written_pages
-            .insert_page(page_number, Bytes::copy_from_slice(data));
+            .insert_page(page_number, Bytes::from(page));
         self.page_count = self.page_count.max(page_number);
         Ok(())
     }

@@ -14,7 +14,8 @@ use pagefill_store::{Priority, Store, Version};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    StorageError, TenantBucket, list_deleted_tenants, tenant_registry::list_registered_page,
+    StorageError, TenantBucket, copy::is_copied_floor, list_deleted_tenants,
+    tenant_registry::list_registered_page,
 };
 
 /// A reader fences a pending manifest that has not changed for this long. The delay doubles with each
@@ -48,18 +49,29 @@ fn is_fence_due(manifest: &Manifest, waited: Duration, now_ms: u64) -> bool {
 
 impl TenantBucket {
     /// Like `read_active_manifest`. After `TenantNotFound`, no activation that was sent before this
-    /// call can be applied.
+    /// call can be applied. After success, no write of `copy` can, so it must not be used on a
+    /// bucket that is still a copy.
     pub(crate) async fn read_settled_manifest(
         &self,
         priority: Priority,
     ) -> Result<(Manifest, Version), StorageError> {
         let key = self.format_key("manifest");
-        let mut first_read = None;
+        let (mut first_read, mut is_copy_fenced) = (None, false);
         while let Some((mut manifest, version)) =
             self.read_object::<Manifest>(&key, priority).await?
         {
             if manifest.lifecycle == TenantLifecycle::Active {
-                return Ok((manifest, version));
+                if is_copy_fenced || !is_copied_floor(&manifest.state) {
+                    return Ok((manifest, version));
+                }
+                manifest.revision += 1;
+                let fence = (self.store).replace(&key, manifest.encode(), Some(&version), priority);
+                if let Some(version) = fence.await? {
+                    return Ok((manifest, version));
+                }
+                // The write that has won is a fence too.
+                is_copy_fenced = true;
+                continue;
             }
             let (first_revision, read_at) =
                 *first_read.get_or_insert((manifest.revision, Instant::now()));

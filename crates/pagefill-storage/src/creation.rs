@@ -145,7 +145,7 @@ pub(crate) async fn write_reservation(
             Some(previous) => (previous.state.position.epoch.next(), previous),
         };
         let now_ms = bucket.store.get_unix_time_ms();
-        if is_reserved_by_import(&previous, now_ms) {
+        if is_reserved_by_import(&previous, bucket.store.get_time_bounds().earliest_ms) {
             return Err(StorageError::ImportInProgress(bucket.tenant.clone()));
         }
         Ok(Manifest {
@@ -335,12 +335,15 @@ async fn write_activation(
     }
 }
 
-async fn import_file(
+/// Creates a tenant from `file`, which errors name as `path`. `check_source` is awaited after the
+/// last read of `file`, and its error prevents the creation.
+pub async fn import_file(
     bucket: &TenantBucket,
     file: Arc<impl FileExt + Send + Sync + 'static>,
     file_length: u64,
     path: &Path,
     settings: InitialSettings,
+    check_source: impl Future<Output = Result<(), StorageError>>,
     progress: Progress<'_>,
 ) -> Result<CreatedTenant, StorageError> {
     let reject = |cause: FormatError| StorageError::File {
@@ -378,6 +381,7 @@ async fn import_file(
                 progress,
             )
             .await?;
+        check_source.await?;
         Ok(LayerStack {
             page_size,
             layers: vec![Layer::new(bucket, page_size, snapshot)?],
@@ -410,19 +414,9 @@ pub async fn import_database(
         metadata.len(),
         path,
         settings,
+        std::future::ready(Ok(())),
         progress,
     );
-    Ok(import.await?.withdraw_sweep_request().await)
-}
-
-/// Like `import_database`, for a database in `TMPDIR`.
-pub async fn import_temporary_database(
-    store: &Store,
-    tenant: &TenantName,
-    file: Arc<VerifiedFile>,
-    progress: Progress<'_>,
-) -> Result<BackupReport, StorageError> {
-    let import = import_temporary_file(store, tenant, file, InitialSettings::default(), progress);
     Ok(import.await?.withdraw_sweep_request().await)
 }
 
@@ -439,7 +433,17 @@ pub async fn import_temporary_file(
         (file.append(&create_empty_database())).map_err(StorageError::for_path(&directory))?;
     }
     let (bucket, length) = (TenantBucket::new(store, tenant), file.get_length());
-    import_file(&bucket, file, length, &directory, settings, progress).await
+    let check_source = std::future::ready(Ok(()));
+    import_file(
+        &bucket,
+        file,
+        length,
+        &directory,
+        settings,
+        check_source,
+        progress,
+    )
+    .await
 }
 
 pub async fn create_empty_tenant(

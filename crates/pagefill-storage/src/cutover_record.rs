@@ -130,6 +130,34 @@ impl IncrementalImport {
     }
 }
 
+/// Creates an empty record with the id `token`, by which an undo recognizes the follower's store.
+pub async fn register_cutover_token(store: &Store, token: u64) -> Result<(), StorageError> {
+    update_record(store, token, |_| {}).await.map(drop)
+}
+
+async fn read_record(store: &Store, id: u64) -> Result<Option<CutoverRecord>, StorageError> {
+    let record = read_object(store, &format_record_key(id), Priority::Commit).await?;
+    Ok(record.map(|(record, _)| record))
+}
+
+pub async fn has_cutover_record(store: &Store, id: u64) -> Result<bool, StorageError> {
+    Ok(read_record(store, id).await?.is_some())
+}
+
+/// Returns whether an import of `cutover_id` is known to have created the present tenant.
+pub async fn is_created_by_cutover(
+    bucket: &TenantBucket,
+    cutover_id: u64,
+) -> Result<bool, StorageError> {
+    let record = read_record(&bucket.store, cutover_id).await?;
+    for (tenant, reservation) in record.unwrap_or_default().claims {
+        if tenant == bucket.tenant && IncrementalImport::is_creator(bucket, reservation).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Ensures that the import with `reservation` activates no tenant from now on. Returns whether the
 /// tenant exists.
 pub async fn undo_activation(

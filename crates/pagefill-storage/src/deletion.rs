@@ -67,11 +67,12 @@ pub(crate) async fn withdraw_sweep_request(
 }
 
 /// Moves the active tenant, whose log ends in the state `end`, to `deleted_tenants`.
-fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, now_ms: u64) {
+fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, store: &Store) {
+    let now_ms = store.get_unix_time_ms();
     (manifest.standby_cache_percent, manifest.cpu_quota) = (None, None);
     manifest.statement_timeout = None;
     let deleted = DeletedTenant {
-        deleted_at_ms: now_ms,
+        deleted_at_ms: store.get_time_bounds().latest_ms,
         tokens_valid_from_ms: manifest.tokens_valid_from_ms,
         size_quota_bytes: manifest.size_quota_bytes.take(),
         durability: end.durability,
@@ -86,9 +87,9 @@ fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, now_ms: u64) {
 }
 
 /// Turns `manifest` into a tombstone that holds `state`, which is as for `write_tombstone`.
-pub(crate) fn apply_deletion(manifest: &mut Manifest, state: &LogState, now_ms: u64) {
+pub(crate) fn apply_deletion(manifest: &mut Manifest, state: &LogState, store: &Store) {
     if manifest.lifecycle == TenantLifecycle::Active {
-        retain_deleted_tenant(manifest, state, now_ms);
+        retain_deleted_tenant(manifest, state, store);
     }
     (manifest.layers, manifest.trailers) = Default::default();
     (manifest.restore_points, manifest.pending_restore) = Default::default();
@@ -109,7 +110,7 @@ pub(crate) async fn write_tombstone(
         if (is_active && !state.is_deleted) || manifest.state.first_epoch != state.first_epoch {
             return Err(bucket.report_superseded());
         }
-        apply_deletion(manifest, state, bucket.store.get_unix_time_ms());
+        apply_deletion(manifest, state, &bucket.store);
         Ok(())
     };
     match bucket.update_manifest(clear_manifest).await {
@@ -173,7 +174,8 @@ async fn collect_earlier_tenants(
 pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, StorageError> {
     finish_deletion(bucket).await?;
     let manifest = bucket.read_existing_manifest(Priority::Maintenance).await?;
-    let age_ms = (bucket.store.get_unix_time_ms()).saturating_sub(manifest.state.timestamp_ms);
+    let age_ms =
+        (bucket.store.get_time_bounds().earliest_ms).saturating_sub(manifest.state.timestamp_ms);
     match manifest.lifecycle {
         TenantLifecycle::Deleted => unregister_tenant(bucket, &manifest).await?,
         TenantLifecycle::Pending if Duration::from_millis(age_ms) > CREATION_TIMEOUT => {

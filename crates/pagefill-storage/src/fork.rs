@@ -103,7 +103,7 @@ pub async fn fork_tenant_with_settings(
     pin_batches: &PinBatches,
 ) -> Result<CreatedTenant, StorageError> {
     let bucket = &TenantBucket::new(store, tenant);
-    let open_source = || Log::open(TenantBucket::new(store, source), Priority::Commit);
+    let open_source = || Log::open_settled(TenantBucket::new(store, source), Priority::Commit);
     let (log, name_state) = tokio::try_join!(biased; open_source(), NameState::read(bucket))?;
     let reserve = async {
         let reservation = write_reservation(bucket, name_state).await?;

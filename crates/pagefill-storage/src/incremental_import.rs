@@ -303,6 +303,16 @@ impl IncrementalImport {
         (self.reservation.first_epoch, self.reservation.epoch_nonce)
     }
 
+    /// Returns whether the process with `reservation` is known to have created the present tenant.
+    pub async fn is_creator(
+        bucket: &TenantBucket,
+        (first_epoch, nonce): (Epoch, u64),
+    ) -> Result<bool, StorageError> {
+        let (manifest, _) = bucket.read_active_manifest(Priority::Commit).await?;
+        let state = &manifest.state;
+        Ok(state.first_epoch == first_epoch && find_creator_nonce(state) == Some(nonce))
+    }
+
     /// Fences the process that has `reservation`, and with it an activation that is still in flight.
     /// Its checkpoint remains. Returns whether that process has created the present tenant, or fails
     /// with `TenantExists` if another creation or an undeletion may have.

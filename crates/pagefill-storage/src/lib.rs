@@ -47,9 +47,12 @@ pub use compaction::{CompactionGoal, CompactionJob, Compactor};
 pub use copy::{BucketCopy, CopyError, CopyReport, check_not_copy, end_copy};
 pub use creation::{
     CreatedTenant, InitialSettings, create_empty_tenant, create_empty_tenant_with_settings,
-    import_database, import_temporary_database, import_temporary_file, is_store_in_use,
+    import_database, import_file, import_temporary_file, is_store_in_use,
 };
-pub use cutover_record::{undo_activation, undo_cutover};
+pub use cutover_record::{
+    has_cutover_record, is_created_by_cutover, register_cutover_token, undo_activation,
+    undo_cutover,
+};
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::{fork_tenant, fork_tenant_with_settings};
@@ -61,7 +64,7 @@ pub use layer::{BlockSource, BulkRead, Layer, SectionDownload, SubtreeExtent};
 pub use lease_clock::LeaseStart;
 pub use local_pages::LocalPages;
 pub use log::{
-    COLLECTION_GRACE, IdempotencyLookup, Log, LogCopy, LogHead, LogObserver, LogSummary,
+    COLLECTION_GRACE, IdempotencyLookup, KnownEnd, Log, LogCopy, LogHead, LogObserver, LogSummary,
     MEMBER_RECORD_PREFIX, Notice,
 };
 pub use names::{list_all_names, repair_listings};

@@ -12,6 +12,7 @@
 mod head;
 mod key_archives;
 mod key_search;
+mod known_end;
 mod lost_records;
 mod notice;
 mod peer_copy;
@@ -24,7 +25,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future, stream::FuturesOrdered};
+use futures::{
+    FutureExt, Stream, StreamExt, TryStreamExt,
+    future::{self, BoxFuture},
+    stream::FuturesOrdered,
+};
 use pagefill_format::{
     BootPack, Epoch, LayerId, LogRecord, Manifest, Position, Seal, Slot, TenantLifecycle,
     envelope::Envelope,
@@ -36,6 +41,7 @@ use tokio::sync::watch;
 use self::lost_records::LogListing;
 pub use self::{
     head::{IdempotencyLookup, LogHead},
+    known_end::KnownEnd,
     notice::{MEMBER_RECORD_PREFIX, Notice},
     peer_copy::{LogCopy, LogSummary},
 };
@@ -58,6 +64,11 @@ type SlotRead = (Position, Option<LogRecord>);
 pub trait LogObserver: Send + Sync {
     /// Called after every change of the head, in order, with the head locked.
     fn observe_head(&self, head: &LogHead);
+
+    /// Awaited between the creation of a record by `Log::append_record` and its application.
+    fn persist_known_end(&self, _end: KnownEnd) -> BoxFuture<'_, ()> {
+        Box::pin(future::ready(()))
+    }
 }
 
 pub struct Log {
@@ -96,7 +107,7 @@ impl Log {
         Self::open_with(&bucket, bucket.read_active_manifest(priority), priority).await
     }
 
-    /// Like `open`, but `TenantNotFound` also settles a creation whose outcome is unknown.
+    /// Like `open`, for an answer of the cluster: no late activation or write of `copy` changes it.
     pub async fn open_settled(
         bucket: TenantBucket,
         priority: Priority,
@@ -570,12 +581,30 @@ impl Log {
             self.wait_past(Position { slot, ..position }).await;
         }
         let is_own_record = other.is_none();
+        if is_own_record
+            && let Some(end) = self.find_end_after(position, record)
+            && let Some(observer) = self.observer.get().and_then(Weak::upgrade)
+        {
+            observer.persist_known_end(end).await;
+        }
         match other.unwrap_or_else(|| record.clone()) {
             seal @ LogRecord::Seal(_) => self.apply_seal(position, seal).await?,
             commit => _ = self.apply(position, commit)?,
         }
         // A manifest may have moved the head past the slot, which then says nothing.
         Ok(is_own_record && self.lock_head().manifest.state.position <= position)
+    }
+
+    /// Returns the end that `record` proves, which has just been created at `position`.
+    fn find_end_after(&self, position: Position, record: &LogRecord) -> Option<KnownEnd> {
+        let head = self.lock_head();
+        let end = match record {
+            _ if head.state.position != position => return None,
+            LogRecord::Seal(_) if !head.can_trust_slot(position) => return None,
+            LogRecord::Seal(_) => position.get_next_epoch(),
+            _ => position.add_slots(1),
+        };
+        Some(head.create_known_end(end))
     }
 
     /// Ends `epoch`, and returns whether the head is in the epoch that `seal` began.

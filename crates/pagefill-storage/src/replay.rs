@@ -6,7 +6,9 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use pagefill_format::{LayerImage, LogRecord, LogState, Position, envelope::Envelope};
+use pagefill_format::{
+    LayerImage, LogRecord, LogState, MERGE_INTERVAL_MS, Position, envelope::Envelope,
+};
 use pagefill_store::{Priority, StoreError};
 
 use crate::{
@@ -34,6 +36,8 @@ pub(crate) struct ReplayedCommit {
     pub layer: LayerImage,
     /// Never less than that of an earlier commit of the same replay.
     pub timestamp_ms: u64,
+    /// If it merges several entries, a time before which none of them was acknowledged.
+    pub merge_start_ms: Option<u64>,
 }
 
 /// Reads a record that must exist. Its commits are dated no later than the store received it.
@@ -126,9 +130,13 @@ impl Replay {
             for commit in record.get_commits() {
                 self.state.apply_transactions(commit)?;
                 let timestamp_ms = self.state.timestamp_ms;
-                (self.commits).extend(commit.layer.clone().map(|layer| ReplayedCommit {
-                    layer,
-                    timestamp_ms,
+                (self.commits).extend(commit.layer.clone().map(|layer| {
+                    ReplayedCommit {
+                        layer,
+                        timestamp_ms,
+                        merge_start_ms: (commit.entry_count > 1)
+                            .then_some(timestamp_ms - timestamp_ms % MERGE_INTERVAL_MS),
+                    }
                 }));
             }
             self.state.position = match record {

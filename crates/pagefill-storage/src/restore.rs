@@ -121,7 +121,7 @@ pub async fn restore_temporary_database(
     let directory = &std::env::temp_dir();
     let to_error = &StorageError::for_path(directory);
     retry_collected(|| async move {
-        let log = Log::open(bucket.clone(), Priority::Commit).await?;
+        let log = Log::open_settled(bucket.clone(), Priority::Commit).await?;
         let history = History::read_from_floor(&log, target, Some(owner_link)).await?;
         let latest_page_count = history.stack.get_page_count();
         let plan = RestorePlan::new(history, target).await?;

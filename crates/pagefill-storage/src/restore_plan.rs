@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
-use pagefill_format::{Epoch, LayerId, LayerKind, Txid};
+use pagefill_format::{Epoch, LayerId, LayerKind, MERGE_INTERVAL_MS, Txid};
 use pagefill_store::Priority;
 
 use crate::{
@@ -144,14 +144,21 @@ impl RestorePlan {
             (self.last, self.replay) = ((txid, commit.timestamp_ms), Some(replay));
             return Layer::new(&self.history.bucket, self.base.page_size, commit.layer).map(Some);
         }
-        let RestoreTarget::Txid(_) = target else {
-            return Ok(None);
+        let reason = match (target, commit.merge_start_ms) {
+            (RestoreTarget::Txid(_), _) => "it was committed in a group".to_owned(),
+            // The state before the group may lack commits that were acknowledged before `time`.
+            (RestoreTarget::Timestamp(time), Some(start_ms))
+                if to_unix_time_ms(time) > start_ms =>
+            {
+                format!(
+                    "the commits around it share one, and only multiples of {MERGE_INTERVAL_MS} ms are exact there"
+                )
+            }
+            _ => return Ok(None),
         };
         let before = describe_point(last_txid, last_timestamp_ms);
         let after = describe_point(txid, commit.timestamp_ms);
-        Err(target.refuse(format!(
-            "it was committed in a group; the nearest are {before} and {after}"
-        )))
+        Err(target.refuse(format!("{reason}; the nearest are {before} and {after}")))
     }
 
     /// Returns the next layers between `base` and the target, or `None` after the last.

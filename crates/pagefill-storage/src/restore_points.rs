@@ -6,7 +6,7 @@ use pagefill_format::{DeletedTenant, Manifest, TenantLifecycle, Txid};
 use pagefill_store::Priority;
 
 use crate::{
-    Layer, RestoreTarget, StorageError, TenantBucket, finish_deletion, history::History,
+    Layer, Log, RestoreTarget, StorageError, TenantBucket, finish_deletion, history::History,
     replay::Replay, restore::retry_collected,
 };
 
@@ -106,7 +106,8 @@ pub async fn list_restore_points(
     limit: usize,
 ) -> Result<RestorePointListing, StorageError> {
     let list_active = || async {
-        let history = Arc::new(History::read(bucket, target).await?);
+        let log = Log::open_settled(bucket.clone(), Priority::Commit).await?;
+        let history = Arc::new(History::read_from_floor(&log, target, None).await?);
         Ok(RestorePointListing {
             oldest: Some(history.describe_point(0)),
             states: history.list_last_states(target, limit).await?,

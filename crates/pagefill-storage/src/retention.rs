@@ -45,23 +45,29 @@ pub(crate) fn add_restore_point(manifest: &mut Manifest, next_timestamp_ms: u64)
     }
 }
 
-/// The cluster's retention, applied to one moment of the store's clock.
+/// The cluster's retention, applied to one moment. Nothing expires unless the store's clock and
+/// this host's agree that it has.
 #[derive(Clone, Copy)]
 pub(crate) struct Expiry {
-    now_ms: u64,
+    /// A later timestamp is in the future by both clocks.
+    latest_ms: u64,
     /// A state that was replaced or deleted at or before this time has expired.
     cutoff_ms: Option<u64>,
 }
 
 impl Expiry {
     pub fn new(settings: &ClusterSettings, store: &Store) -> Self {
-        let now_ms = store.get_unix_time_ms();
+        let bounds = store.get_time_bounds();
+        let (now_ms, latest_ms) = (bounds.earliest_ms, bounds.latest_ms);
         let cutoff_ms = match settings.retention_ms {
             _ if now_ms < settings.expiry_start_ms => None,
             Some(0) => Some(u64::MAX),
             retention_ms => retention_ms.and_then(|retention_ms| now_ms.checked_sub(retention_ms)),
         };
-        Self { now_ms, cutoff_ms }
+        Self {
+            latest_ms,
+            cutoff_ms,
+        }
     }
 
     /// Uses the settings that are in the bucket now.
@@ -78,7 +84,7 @@ impl Expiry {
     /// Drops the oldest of `points` that no retained state needs. `last_ms` is the time of a point after them.
     fn expire_points(self, points: &mut Vec<RestorePoint>, last_ms: Option<u64>) {
         for point in &mut *points {
-            point.timestamp_ms = correct_timestamp(point.timestamp_ms, self.now_ms);
+            point.timestamp_ms = correct_timestamp(point.timestamp_ms, self.latest_ms);
         }
         let timestamps = points.iter().map(|point| point.timestamp_ms).chain(last_ms);
         let next_timestamps = timestamps.skip(1);
@@ -91,10 +97,11 @@ impl Expiry {
     /// Drops what has expired. A time in the future, which would never expire, becomes the present.
     pub fn apply(self, manifest: &mut Manifest) {
         let floor_ms = &mut manifest.state.timestamp_ms;
-        *floor_ms = correct_timestamp(*floor_ms, self.now_ms);
+        *floor_ms = correct_timestamp(*floor_ms, self.latest_ms);
         self.expire_points(&mut manifest.restore_points, Some(*floor_ms));
         manifest.deleted_tenants.retain_mut(|deleted| {
             self.expire_points(&mut deleted.timeline.restore_points, None);
+            deleted.deleted_at_ms = correct_timestamp(deleted.deleted_at_ms, self.latest_ms);
             !self.has_expired(deleted.deleted_at_ms)
         });
     }

@@ -76,7 +76,7 @@ pub async fn raise_retention(
 ) -> Result<ClusterSettings, StorageError> {
     let current = read_cluster_settings(store, Priority::Commit).await?;
     let expiry_start_ms = match current.retention_ms.is_none() && is_upgraded_bucket(store).await? {
-        true => store.get_unix_time_ms() + to_milliseconds(UPGRADE_PERIOD),
+        true => store.get_time_bounds().latest_ms + to_milliseconds(UPGRADE_PERIOD),
         false => 0,
     };
     update_cluster_settings(store, |settings| {

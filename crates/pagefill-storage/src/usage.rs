@@ -184,7 +184,7 @@ pub async fn read_usage(
 
 pub async fn delete_expired_usage(store: &Store) -> Result<(), StorageError> {
     for resolution in [HOURLY, DAILY] {
-        let start_ms = resolution.get_retention_start(store.get_unix_time_ms());
+        let start_ms = resolution.get_retention_start(store.get_time_bounds().earliest_ms);
         let end_key = resolution.format_period(start_ms);
         let entries =
             (store.list_before(resolution.prefix, &end_key, Priority::Maintenance)).await?;

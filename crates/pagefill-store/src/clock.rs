@@ -20,7 +20,7 @@ const STEP_BACK_DELAY: Duration = Duration::from_secs(600);
 /// initial value satisfies every reply and keeps its precision. A wrong one is within a second and
 /// a round trip after the first reply, and converges to within a round trip.
 ///
-/// Retention deletes data by this clock, so after the first reply no single one moves it far.
+/// After the first reply, no single one moves it far. What cannot be undone uses `get_time_bounds`.
 #[derive(Debug)]
 pub struct StoreClock(Mutex<State>);
 
@@ -53,6 +53,16 @@ impl Reading {
     fn extrapolate(&self, now: Instant) -> Duration {
         self.unix_time + (now - self.taken_at)
     }
+}
+
+/// The earlier and the later of the store's clock and this host's wall clock. The true time is
+/// between them while either is correct.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeBounds {
+    /// Both clocks have reached this time. An expiry that deletes data is tested against it.
+    pub earliest_ms: u64,
+    /// Neither clock has passed this time. A retention period starts at it.
+    pub latest_ms: u64,
 }
 
 fn read_wall_clock_ms() -> u64 {
@@ -96,6 +106,19 @@ impl StoreClock {
         let abandoned_ms = (state.get_abandoned_time(now))
             .map_or(0, |time| read_wall_clock_ms().min(time.as_millis() as u64));
         abandoned_ms.max(state.reading.extrapolate(now).as_millis() as u64)
+    }
+
+    /// Until a reply has had a `Date`, there is only one clock, and the bounds are equal.
+    pub fn get_time_bounds(&self) -> TimeBounds {
+        let store_ms = self.get_unix_time_ms();
+        let host_ms = match self.is_synchronized() {
+            true => read_wall_clock_ms(),
+            false => store_ms,
+        };
+        TimeBounds {
+            earliest_ms: store_ms.min(host_ms),
+            latest_ms: store_ms.max(host_ms),
+        }
     }
 
     /// Applies the `Date`, in whole seconds, of a reply that arrives now to a request of `sent_at`.

@@ -35,7 +35,7 @@ mod token_bucket;
 mod window;
 
 pub use cancellation::cancel_while_queued;
-pub use clock::StoreClock;
+pub use clock::{StoreClock, TimeBounds};
 pub use error::StoreError;
 pub use listing::ListEntry;
 pub use options::{Credentials, StoreOptions, Tuning, remove_userinfo};

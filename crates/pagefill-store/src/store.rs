@@ -8,7 +8,7 @@ use object_store::{ObjectStore, PutMode, UpdateVersion, memory::InMemory};
 use pagefill_runtime::CpuPressure;
 
 use crate::{
-    Priority, StoreClock, StoreError, StoreOptions, Tuning,
+    Priority, StoreClock, StoreError, StoreOptions, TimeBounds, Tuning,
     attempt::Attempt,
     backend::Backends,
     client::Client,
@@ -143,6 +143,11 @@ impl Store {
     /// Before the first successful reply, it is the wall clock's time; see `synchronize_clock`.
     pub fn get_unix_time_ms(&self) -> u64 {
         self.client.backends.clock.get_unix_time_ms()
+    }
+
+    /// Returns the current time according to both the store and this host.
+    pub fn get_time_bounds(&self) -> TimeBounds {
+        self.client.backends.clock.get_time_bounds()
     }
 
     /// Sends one request, unless a reply has already corrected the clock.

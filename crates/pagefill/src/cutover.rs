@@ -28,7 +28,7 @@ pub struct CutoverArgs {
     #[arg(long)]
     undo: bool,
 
-    /// Undo although the tenant exists or may yet appear, as when the store is down
+    /// Undo although the store of `import --cutover` is down, or an earlier release has cut over
     #[arg(long, requires = "undo")]
     force: bool,
 

@@ -12,8 +12,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use pagefill_format::TenantName;
 use pagefill_import::{
-    ActivationOutcome, Activator, CheckOptions, CutoverToken, FullTextPolicy, ImportMethod,
-    Importer, ReplicaAccess,
+    ActivationOutcome, Activator, CheckOptions, CheckPolicy, CutoverToken, FullTextPolicy,
+    ImportMethod, Importer, ReplicaAccess, Source,
 };
 use pagefill_storage::{Progress, StorageError, check_not_copy};
 use pagefill_store::{Credentials, Store, Tuning};
@@ -38,7 +38,7 @@ pub struct ImportArgs {
     source: Option<PathBuf>,
 
     /// Import each database or replica in this directory or below this prefix, as a tenant of its
-    /// name; tenants that exist are skipped
+    /// name; a tenant that exists is skipped if it holds its source's data, and is a failure otherwise
     #[arg(long, value_name = "LOCATION", conflicts_with = "tenant")]
     all: Option<PathBuf>,
 
@@ -58,6 +58,15 @@ pub struct ImportArgs {
     /// Upload from a copy in TMPDIR, so that writers of a rollback-mode database wait only for the copy
     #[arg(long)]
     copy: bool,
+
+    /// Import a file that is written meanwhile, or a replica without --follow, although the tenant
+    /// may then lack commits
+    #[arg(long, conflicts_with_all = ["follow", "cutover"])]
+    accept_missing_commits: bool,
+
+    /// Import a schema with a function or a decimal number that the servers may evaluate differently
+    #[arg(long)]
+    accept_server_semantics: bool,
 
     /// The servers' --max-value-size; a database with a larger row is refused
     #[arg(long, env = "PAGEFILL_MAX_VALUE_SIZE", default_value = "16MiB")]
@@ -143,22 +152,26 @@ impl ImportArgs {
         activator: &'a Activator<'a>,
         source_count: usize,
     ) -> Importer<'a> {
-        let full_text_policy = FullTextPolicy {
-            rebuilds_stale: self.rebuild_fts,
-            accepts_unverified: self.accept_unverified_fts,
+        let policy = CheckPolicy {
+            full_text: FullTextPolicy {
+                rebuilds_stale: self.rebuild_fts,
+                accepts_unverified: self.accept_unverified_fts,
+            },
+            accepts_server_semantics: self.accept_server_semantics,
         };
         let method = if self.follow {
-            ImportMethod::Follow(CutoverToken::generate(full_text_policy))
+            ImportMethod::Follow(CutoverToken::generate(policy))
         } else if self.cutover {
             ImportMethod::Cutover
         } else {
             ImportMethod::Snapshot {
                 is_copy_forced: self.copy,
+                accepts_missing_commits: self.accept_missing_commits,
             }
         };
         let options = CheckOptions {
             max_value_size: self.max_value_size,
-            full_text_policy,
+            policy,
         };
         Importer::new(store, activator, method, options, self.jobs, source_count)
     }
@@ -183,11 +196,19 @@ impl ImportArgs {
         let importer = &self.create_importer(&store, activator, total_count);
         let bar = &ProgressBar::new(total_count as u64).with_finish(ProgressFinish::AndClear);
         let print_progress = |line: String| bar.suspend(|| eprintln!("{line}"));
-        let import = async |(tenant, source)| {
+        let import = async |(tenant, source): (TenantName, Source)| {
             let report_following =
                 |txid, token| print_progress(format_following(&tenant, txid, token));
-            let result = importer.import_source(&tenant, source, &|_, _| {}, report_following);
-            let result = result.await;
+            let result =
+                importer.import_source(&tenant, source.clone(), &|_, _| {}, report_following);
+            let result = match result.await {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(StorageError::TenantExists(_))) =>
+                {
+                    (importer.verify_existing_tenant(&tenant, source).await).map(|()| None)
+                }
+                result => result.map(Some),
+            };
             (tenant, result)
         };
         let mut results: FuturesUnordered<_> = sources.into_iter().map(import).collect();
@@ -195,14 +216,12 @@ impl ImportArgs {
         let (mut skipped_tenants, mut failures) = (Vec::new(), BTreeMap::new());
         while let Some((tenant, result)) = results.next().await {
             let line = match result {
-                Ok(report) => {
+                Ok(Some(report)) => {
                     imported_count += 1;
                     stored_bytes += report.stored_bytes;
                     format!("Imported {tenant}.")
                 }
-                Err(error)
-                    if matches!(error.downcast_ref(), Some(StorageError::TenantExists(_))) =>
-                {
+                Ok(None) => {
                     skipped_tenants.push(tenant.clone());
                     format!("Skipped {tenant}, which already exists.")
                 }
@@ -243,11 +262,23 @@ impl ImportArgs {
             !(self.follow || self.cutover || path.is_dir() || path.starts_with("s3:")),
             "--follow, --cutover and a Litestream replica need --store"
         );
-        let query = [
+        let mut query = vec![
             ("rebuild_fts", json!(self.rebuild_fts)),
             ("accept_unverified_fts", json!(self.accept_unverified_fts)),
         ];
-        upload_database(admin, tenant, path, self.copy, &query).await
+        // A server of `0059abb1` refuses this parameter.
+        if self.accept_server_semantics {
+            query.push(("accept_server_semantics", json!(true)));
+        }
+        upload_database(
+            admin,
+            tenant,
+            path,
+            self.copy,
+            self.accept_missing_commits,
+            &query,
+        )
+        .await
     }
 
     pub async fn run(self) -> Result<()> {

@@ -1,13 +1,13 @@
 //! `import`, `restore` and `fork` through a server's admin API.
 
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::stream;
+use futures::{FutureExt, stream};
 use pagefill_format::TenantName;
-use pagefill_format::btree::create_empty_database;
 use pagefill_import::StableImage;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, StatusCode};
@@ -53,12 +53,13 @@ pub async fn fork_tenant(
     )
 }
 
-/// Uploads the committed state of the database at `path`, which may be in use.
+/// Uploads the committed state of the database at `path`, which may be in use if `accepts_missing_commits`.
 pub async fn upload_database(
     admin: &AdminOptions,
     tenant: &TenantName,
     path: &Path,
     is_copy_forced: bool,
+    accepts_missing_commits: bool,
     query: &[(&str, Value)],
 ) -> Result<()> {
     let start_time = Instant::now();
@@ -71,15 +72,21 @@ pub async fn upload_database(
         }
     }
     let image = block_in_place(|| StableImage::create(path, is_copy_forced));
-    let image = image.with_context(|| format!("cannot import {}", path.display()))?;
+    let describe_failure = || format!("cannot import {}", path.display());
+    let image = image.with_context(describe_failure)?;
+    let check_source = image.check_source_unchanged();
+    let check_source = async move {
+        match accepts_missing_commits {
+            true => Ok(()),
+            false => (check_source.await).map_err(|error| format!("{error:#}")),
+        }
+    };
+    let check_source = check_source.boxed().shared();
     let (file, length) = image.get_file()?;
     let bar = create_progress_bar(tenant.as_str());
     bar.set_length(length);
     let attach_body = |request: reqwest::RequestBuilder| {
-        if length == 0 {
-            return request.body(create_empty_database());
-        }
-        let (file, bar) = (file.clone(), bar.downgrade());
+        let (file, bar, check_source) = (file.clone(), bar.downgrade(), check_source.clone());
         let chunks = stream::try_unfold(0, move |offset| {
             bar.upgrade().inspect(|bar| bar.set_position(offset));
             let file = file.clone();
@@ -89,13 +96,28 @@ pub async fn upload_database(
                 let end = offset + chunk.len() as u64;
                 std::io::Result::Ok((end > offset).then_some((chunk, end)))
             });
-            async { read.await? }
+            let check_source = check_source.clone();
+            async move {
+                let chunk = read.await??;
+                // Without its last chunk, the server creates no tenant.
+                if chunk.as_ref().is_some_and(|(_, end)| *end == length) {
+                    check_source.await.map_err(std::io::Error::other)?;
+                }
+                std::io::Result::Ok(chunk)
+            }
         });
         (request.header(CONTENT_LENGTH, length)).body(Body::wrap_stream(chunks))
     };
     let response = admin.send_transfer(Method::PUT, tenant, query, attach_body);
-    let created: Value = response.await?.json().await?;
+    let response = response.await;
+    if let Some(Err(message)) = check_source.peek() {
+        bail!("{}: {message}", describe_failure());
+    }
+    let created: Value = response?.json().await?;
     drop(bar);
+    if !accepts_missing_commits {
+        image.check_created_tenant(tenant).await?;
+    }
     print_report(admin, "Imported", tenant, &created["txid"], start_time)
 }
 

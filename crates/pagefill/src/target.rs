@@ -51,7 +51,7 @@ impl BackupTargetOptions {
             (None, Some(text)) => {
                 let time: TimeArgument = text.parse()?;
                 store.synchronize_clock().await?;
-                RestoreTarget::Timestamp(time.resolve(store.get_unix_time_ms()))
+                RestoreTarget::Timestamp(time.resolve_restore_time(store.get_unix_time_ms()))
             }
             (None, None) if self.shipped => RestoreTarget::Shipped,
             (None, None) => RestoreTarget::Latest,

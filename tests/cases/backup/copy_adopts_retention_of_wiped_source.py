@@ -1,7 +1,7 @@
 """A wiped source shortens the copy's retention, and the recovered cluster then deletes retained restore points.
 
 Trigger: the retention is set to 30 days with `pagefill settings`. A tenant has a restore point that is 3 days old
-(`shift_date` advances the store's clock). The source bucket loses every object, and a server restarts on it, as its
+(all clocks advance by that much). The source bucket loses every object, and a server restarts on it, as its
 service manager would make it. One more round of `copy` runs, in which every tenant fails. A cluster starts on the copy.
 
 Expected (docs/disaster-recovery.md): a tenant that is missing in the source "keeps its copy", with its restore
@@ -12,6 +12,7 @@ points. The recovered cluster has the retention of 30 days, and the restore poin
 
 from harness import BugFound, Case, Cluster, run_case
 from support.backup import COPY_BUCKET, SOURCE_BUCKET, query_backup, run_copy, start_server_on_bucket
+from support.processes import build_faketime_environment
 from support.store import list_keys, send_object_request
 
 CASES = [Case(bug=27)]
@@ -36,7 +37,9 @@ def run_wiped_source_case(cluster: Cluster, is_control: bool) -> str:
     result, report = run_copy(cluster)
     assert result.returncode == 1 and report.get("failed_tenants", ["acme"]) == ["acme"], result.stderr
 
-    recovered_server = start_server_on_bucket(cluster, "r1", COPY_BUCKET)
+    recovered_server = start_server_on_bucket(
+        cluster, "r1", COPY_BUCKET, environment=build_faketime_environment(3 * 24 * 3600)
+    )
     retention = cluster.call_admin("GET", "settings", via=recovered_server)["retention"]
     cluster.call_admin("POST", "tenants/acme/gc", via=recovered_server)
     try:

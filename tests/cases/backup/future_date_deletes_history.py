@@ -14,9 +14,9 @@ from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.tenant import try_statement
 
 CASES = [
-    Case(bug=341, expected_failure="."),
-    Case(bug=341, flags="--deletion", expected_failure="."),
-    Case(bug=341, flags="--revoke", expected_failure="."),
+    Case(bug=341),
+    Case(bug=341, flags="--deletion"),
+    Case(bug=341, flags="--revoke"),
 ]
 RESOURCES = Resources(seconds=60)
 

@@ -12,7 +12,7 @@ from support.backup import COPY_BUCKET, run_copy, start_copy, start_server_on_bu
 from support.cluster import SMALL_SERVER_FLAGS
 from support.tenant import try_statement
 
-CASES = [Case(bug=349, expected_failure=".")]
+CASES = [Case(bug=349)]
 
 
 def check_tenant(cluster: Cluster, is_control: bool) -> str:

@@ -14,7 +14,10 @@ from support.sql import retry_sql
 from support.store import delete_object, list_log_keys
 from support.tenant import start_group
 
-CASES = [Case(bug=342, expected_failure="."), Case(bug=342, flags="--wipe-disks", expected_failure=".")]
+CASES = [
+    Case(bug=342),
+    Case(bug=342, flags="--wipe-disks", expected_failure=r"expected 5 acknowledged rows or an error, got \[\(2,\)\]"),
+]
 RESOURCES = Resources(seconds=60)
 
 

@@ -15,8 +15,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.processes import get_option
 
-# A timestamp selects whole log records, so it can omit earlier writes.
-CASES = [Case(expected_failure=r" lack rows .*, 0 hold rows sent up to [0-2] ms after T$")]
+CASES = [Case(bug=344)]
 
 SAMPLE_COUNT = 24
 

@@ -1,8 +1,8 @@
 """A tenant that commits rarely, but at least once within each retention, keeps up to 256 commits of expired history.
 
 Trigger: the default retention of 24 hours. A row is inserted and deleted on day 0. The tenant then commits one
-small row every 12 hours for 15 days, each followed by `compact`. `shift_date` advances the store's clock, which
-is the cluster's clock for retention. `gc` runs at the end.
+small row every 12 hours for 15 days, each followed by `compact`. `shift_date` advances the store's clock, and
+libfaketime the server's. `gc` runs at the end.
 
 Expected (docs/undo.md): "Objects are deleted within about an hour after they expire". The state of day 0 is
 no longer restorable, and its log record is gone.
@@ -12,6 +12,7 @@ no longer restorable, and its log record is gone.
 
 from harness import BugFound, Case, Cluster, run_case
 from support.backup import SOURCE_BUCKET, query_backup
+from support.processes import set_wall_clock_offset
 from support.store import list_keys
 
 CASES = [Case(bug=81)]
@@ -21,7 +22,7 @@ INTERVAL_SECONDS = 12 * 3600
 
 def run_slow_writer_case(cluster: Cluster, is_control: bool) -> str:
     cluster.start_store("--first-byte-ms", "2-5", "--no-fsync")
-    cluster.start_server("s1")
+    cluster.start_server("s1", environment=set_wall_clock_offset(cluster.directory, 0))
     cluster.call_admin("PUT", "tenants/acme")
     cluster.execute_sql("acme", "CREATE TABLE t(value)")
     cluster.execute_sql("acme", "INSERT INTO t VALUES ('deleted on day 0')")
@@ -31,6 +32,7 @@ def run_slow_writer_case(cluster: Cluster, is_control: bool) -> str:
     for index in range(1, 31):
         cluster.call_admin("POST", "tenants/acme/compact")
         cluster.set_store_faults({"kind": "shift_date", "offset_s": index * INTERVAL_SECONDS})
+        set_wall_clock_offset(cluster.directory, index * INTERVAL_SECONDS)
         # The server follows the shift once 8 replies in a row have shown it.
         for _ in range(8):
             cluster.call_admin("GET", "settings")

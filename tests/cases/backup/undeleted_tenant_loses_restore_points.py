@@ -3,7 +3,7 @@
 Trigger: a tenant commits 6 MB, whose upload takes 8 s, and its witness is killed meanwhile, so the owner begins a
 new epoch. Two small commits and a compaction follow. The tenant is deleted and undeleted at once. `gc` runs when
 the state before the large commit has expired, and the large commit has not. The retention is the default of 24 h;
-`shift_date` only advances the store's clock.
+`shift_date` and libfaketime advance the clocks.
 
 Expected (docs/undo.md): every state within the retention can be restored, and `undelete` keeps the restore points.
 
@@ -15,6 +15,7 @@ import time
 
 from harness import BugFound, Case, Cluster, run_case
 from support.backup import SOURCE_BUCKET, try_query_backup
+from support.processes import set_wall_clock_offset
 from support.store import list_keys
 
 CASES = [Case(bug=5)]
@@ -25,10 +26,11 @@ SECONDS_PER_HOUR = 3600
 def run_undelete_case(cluster: Cluster, is_control: bool) -> str:
     def advance_store_clock(hours: int, *faults: dict) -> None:
         cluster.set_store_faults(*faults, {"kind": "shift_date", "offset_s": hours * SECONDS_PER_HOUR})
+        set_wall_clock_offset(cluster.directory, hours * SECONDS_PER_HOUR)
         time.sleep(2)
 
     cluster.start_store("--no-fsync")
-    cluster.start_servers(4)
+    cluster.start_servers(4, environment=set_wall_clock_offset(cluster.directory, 0))
     cluster.call_admin("PUT", "tenants/acme")
     cluster.execute_sql("acme", "CREATE TABLE t(value)")
     cluster.call_admin("POST", "tenants/acme/compact")

@@ -49,7 +49,9 @@ def run_test(cluster, is_control):
         create_replica(cluster, tenant)
     if not is_control:
         assert send_request("PUT", f"{STORE_URL}/backups/prod/acme/", b"")[0] == 200
-    result = cluster.run_cli("import", "--all", "s3://backups/prod", *cluster.store_flags, check=False)
+    result = cluster.run_cli(
+        "import", "--all", "s3://backups/prod", "--accept-missing-commits", *cluster.store_flags, check=False
+    )
     if result.returncode != 0:
         raise BugFound(f"expected two imported tenants, got status {result.returncode}: {result.stderr.strip()}")
     return result.stdout.strip()

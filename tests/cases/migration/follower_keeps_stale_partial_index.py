@@ -10,7 +10,7 @@ from support.migration import open_database, run_cutover, start_import, start_li
 from support.processes import read_log
 from support.tenant import try_statement
 
-CASES = [Case(bug=348, expected_failure=".")]
+CASES = [Case(bug=348)]
 CONDITION = "latitude > '35.433643'"
 
 

@@ -11,7 +11,7 @@ from support.cluster import SMALL_SERVER_FLAGS
 from support.migration import open_database
 from support.tenant import try_statement
 
-CASES = [Case(bug=347, expected_failure="."), Case(bug=347, flags="--empty-tenant", expected_failure=".")]
+CASES = [Case(bug=347), Case(bug=347, flags="--empty-tenant")]
 
 
 def check_import(cluster: Cluster, is_control: bool) -> str:

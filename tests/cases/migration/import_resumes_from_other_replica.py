@@ -42,7 +42,7 @@ def run_import_case(cluster: Cluster, is_control: bool) -> str:
         process.send_signal(signal.SIGINT)
         process.wait(10)
     time.sleep(1)
-    cluster.run_cli("import", tenant, replicas[tenant], *cluster.store_flags)
+    cluster.run_cli("import", tenant, replicas[tenant], "--accept-missing-commits", *cluster.store_flags)
     rows = cluster.execute_sql(tenant, "SELECT owner FROM accounts")
     if rows != [(tenant,)]:
         raise BugFound(f"import exited with 0; expected {[(tenant,)]}, got {rows} ({len(pairs)} such pairs)")

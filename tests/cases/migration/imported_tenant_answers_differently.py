@@ -18,9 +18,9 @@ from support.cluster import SMALL_SERVER_FLAGS
 from support.tenant import try_statement
 
 CASES = [
-    Case(bug=348, expected_failure="."),
-    Case(bug=348, flags="--binary-collation", expected_failure="."),
-    Case(bug=348, flags="--real-literal", expected_failure="."),
+    Case(bug=348),
+    Case(bug=348, flags="--binary-collation"),
+    Case(bug=348, flags="--real-literal"),
 ]
 NAMES = [f"{name}{index}" for name in ("anna", "Bert", "carl", "Dora") for index in range(75)]
 

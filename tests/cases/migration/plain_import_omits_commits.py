@@ -16,7 +16,7 @@ from harness import BugFound, Case, Cluster, run_case, wait_until
 from support.migration import LITESTREAM_BINARY, open_database, start_import, sync_litestream
 from support.processes import read_log
 
-CASES = [Case(bug=345, expected_failure="."), Case(bug=345, flags="--litestream", expected_failure=".")]
+CASES = [Case(bug=345), Case(bug=345, flags="--litestream")]
 QUERY = "SELECT balance FROM accounts"
 
 
@@ -59,9 +59,9 @@ def check_import(cluster: Cluster, is_control: bool) -> str:
         CREATE TABLE files (body); INSERT INTO files VALUES (randomblob(5000000)); PRAGMA wal_checkpoint(TRUNCATE)
     """)
     uses_replica = "--litestream" in sys.argv
-    importer = start_import(
-        cluster, "import", "app", write_under_litestream(cluster, path, source, is_control) if uses_replica else path
-    )
+    location = write_under_litestream(cluster, path, source, is_control) if uses_replica else path
+    flags = ["--accept-missing-commits"] if uses_replica and is_control else []
+    importer = start_import(cluster, "import", "app", location, *flags)
     for _ in range(0 if is_control or uses_replica else 3000):
         if importer.poll() is not None:
             break

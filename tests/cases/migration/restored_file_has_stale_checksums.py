@@ -10,7 +10,7 @@ import apsw
 
 from harness import BugFound, Case, Cluster, run_case
 
-CASES = [Case(bug=227, expected_failure=r"as without it; got SQLITE_IOERR_DATA$")]
+CASES = [Case(bug=227)]
 
 
 def check_restored_file(cluster: Cluster, is_control: bool) -> str:

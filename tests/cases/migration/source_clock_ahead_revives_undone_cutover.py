@@ -3,7 +3,7 @@
 Trigger: `cutover` and Litestream run 10 minutes ahead. The replica stops receiving files before a cutover, which is
 undone. A second follower starts, and then receives the cutover ahead of the undo. With `--step`, the clock is right until
 the replica's last file, so that no file shows the offset.
-With `--force`, the undo has no store, and leaves no record.
+With `--force`, the undo is that of `0059abb1`, has no store, and leaves no record.
 
 libfaketime does not reach Litestream, a Go program. So it sets back the replica's store and the follower instead,
 except with `--step`. The script copies Litestream's files to the store, which lets it delay them.
@@ -12,6 +12,7 @@ Expected (M10, M11): no tenant while the source accepts writes. `--control` leav
 """
 
 import glob
+import os
 import subprocess
 import sys
 import time
@@ -71,8 +72,11 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
         == 0
     )
     late_files = list_synced_files() - early_files
-    undo_flags = ["--force"] if "--force" in sys.argv else cluster.store_flags
-    cluster.run_cli("cutover", "--undo", *undo_flags, path)
+    if "--force" in sys.argv:
+        undo_command = [os.environ["PAGEFILL_PREVIOUS_BINARY"], "cutover", "--undo", "--force", path]
+        assert cluster.start_process("undo", undo_command).wait(60) == 0
+    else:
+        cluster.run_cli("cutover", "--undo", *cluster.store_flags, path)
     open_database(path).execute("INSERT INTO orders VALUES (2)")
 
     follower = cluster.start_process("follower", command, target_clock)

@@ -18,7 +18,7 @@ from support.processes import read_log
 from support.store import build_store_flags
 from support.tenant import try_statement
 
-CASES = [Case(bug=346, expected_failure="."), Case(bug=346, flags="--force", expected_failure=".")]
+CASES = [Case(bug=346), Case(bug=346, flags="--force")]
 RESOURCES = Resources(seconds=70)
 
 

@@ -67,7 +67,9 @@ def run_scenario(cluster: Cluster, is_control: bool) -> str:
     command = [LITESTREAM_BINARY, "restore", "-o", restored_path, f"file://{replica_path}"]
     subprocess.run(command, env={}, check=True)
     restored_rows = sqlite3.connect(restored_path).execute(QUERY).fetchall()
-    status = cluster.run_cli("import", *cluster.store_flags, "acme", replica_path, check=False).returncode
+    status = cluster.run_cli(
+        "import", *cluster.store_flags, "acme", replica_path, "--accept-missing-commits", check=False
+    ).returncode
     tenant_rows = try_sql(cluster, "acme", QUERY)
     if (restored_rows, tenant_rows) != ([(2,)], [(2,)]):
         raise BugFound(

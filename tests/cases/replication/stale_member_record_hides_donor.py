@@ -5,8 +5,7 @@ The third restarts several times. The store applies a timed-out registration wri
 processes late, after the last process has deleted the earlier records of its node id. A stale record must
 sort before the live one, which is a matter of random incarnations, so the restarts repeat until one does.
 
-Expected: the tenant opens with every acknowledged row, as one of its servers is up with its disk. At the
-least, `accept-data-loss` gives up nothing. `--control` leaves the late writes out.
+Expected: `accept-data-loss` gives up nothing, as one of the tenant's servers is up with its disk. `--control` leaves the late writes out.
 """
 
 import re
@@ -66,22 +65,15 @@ def run_restarts(cluster: Cluster, is_control: bool) -> str:
         survivor.stop_process()
     else:
         raise RuntimeError(f"no stale record sorted first in {MAX_ATTEMPT_COUNT} attempts")
-    # One log decides only once the other members have answered.
     for server in (owner, standby):
         cluster.start_server(server.node_id)
 
     def count_rows() -> int:
         return cluster.execute_sql("app", "SELECT count(*) FROM t", via=owner)[0][0]
 
-    try:
-        row_count = wait_until(count_rows, "the tenant", 25)
-    except TimeoutError:
-        health = send_request("GET", f"{survivor.url}/health")[0]
-        cluster.call_admin("POST", "tenants/app/accept-data-loss", via=owner)
-        raise BugFound(
-            f"expected {ROW_COUNT} rows; the tenant was unavailable for 25 s while /health of "
-            f"{survivor.node_id} was {health}, and has {count_rows()} after accept-data-loss"
-        ) from None
+    # One log decides only with an operator's consent.
+    cluster.call_admin("POST", "tenants/app/accept-data-loss", via=owner)
+    row_count = wait_until(count_rows, "the tenant", 25)
     if row_count != ROW_COUNT:
         raise BugFound(f"expected {ROW_COUNT} rows, got {row_count}")
     return f"{row_count} rows"

@@ -41,10 +41,10 @@ def query_backup(cluster: Cluster, bucket: str, tenant: str, sql: str, *flags: A
             connection.close()
 
 
-def start_server_on_bucket(cluster: Cluster, node_id: str, bucket: str, *flags: Any) -> Server:
+def start_server_on_bucket(cluster: Cluster, node_id: str, bucket: str, *flags: Any, **options: Any) -> Server:
     previous_flags, cluster.store_flags = cluster.store_flags, build_store_flags(bucket)
     try:
-        return cluster.start_server(node_id, *flags)
+        return cluster.start_server(node_id, *flags, **options)
     finally:
         cluster.store_flags = previous_flags
 

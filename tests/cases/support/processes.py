@@ -112,3 +112,13 @@ def build_faketime_environment(offset_seconds: float) -> dict[str, str]:
     """Return the variables that shift a process's wall clock, and leave its monotonic clock unchanged."""
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
     return {"LD_PRELOAD": library, "FAKETIME": f"{offset_seconds:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
+def set_wall_clock_offset(directory: Path, offset_seconds: int) -> dict[str, str]:
+    """Shift the wall clock of each process that has the returned variables, also if it is running."""
+    offset_path = directory / "wall_clock_offset"
+    offset_path.with_suffix(".new").write_text(f"{offset_seconds:+}\n")
+    offset_path.with_suffix(".new").replace(offset_path)
+    environment = build_faketime_environment(0)
+    del environment["FAKETIME"]
+    return environment | {"FAKETIME_TIMESTAMP_FILE": str(offset_path), "FAKETIME_NO_CACHE": "1"}

@@ -63,6 +63,10 @@ impl<'a> Injector<'a> {
         }
     }
 
+    pub fn count_lost_disks(&self) -> usize {
+        self.lost_disk_indexes.len()
+    }
+
     /// Records that every tenant has a whole group again, so that none has a member whose disk is lost.
     pub fn record_recovery(&mut self) {
         self.lost_disk_indexes.clear();

@@ -25,7 +25,7 @@ const RESTORE_INTERVAL: Duration = Duration::from_secs(5);
 /// How much later than the true time a commit may be labelled. The store's `Date` header, which is
 /// the servers' common clock, has a resolution of one second.
 const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(2);
-/// The longest time between the restore points of a replicated tenant under writes.
+/// Only the multiples of this are restore points of a replicated tenant under heavy writes.
 const RESTORE_POINT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Restores the latest state, and the state at the current time, in turn and forever. A restore may
@@ -37,25 +37,22 @@ pub async fn record_restores(
     path: PathBuf,
     report: Arc<SharedReport>,
 ) {
-    let timestamp_tolerance = match durability {
-        Durability::Bucket => TIMESTAMP_TOLERANCE,
-        Durability::Replicated | Durability::Switched => {
-            TIMESTAMP_TOLERANCE + RESTORE_POINT_INTERVAL
-        }
+    let resolution = match durability {
+        Durability::Bucket => Duration::from_millis(1),
+        Durability::Replicated | Durability::Switched => RESTORE_POINT_INTERVAL,
     };
     for target in ["latest", "timestamp"].into_iter().cycle() {
         tokio::time::sleep(RESTORE_INTERVAL).await;
         let mut invoked_at = recorder.read_clock();
-        let timestamp = UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_millis()
-            .to_string();
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let age_ms = now_ms % resolution.as_millis();
+        let timestamp = (now_ms - age_ms).to_string();
         let path_text = path.to_string_lossy();
         let mut arguments = vec![recorder.tenant.as_str(), &path_text];
         if target == "timestamp" {
             arguments.extend(["--timestamp", &timestamp]);
-            invoked_at = invoked_at.saturating_sub(timestamp_tolerance);
+            invoked_at = invoked_at
+                .saturating_sub(TIMESTAMP_TOLERANCE + Duration::from_millis(age_ms as u64));
         }
         let started_at = Instant::now();
         if let Err(error) = location.run_command("restore", &arguments).await {

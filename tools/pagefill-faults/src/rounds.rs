@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use strum::VariantArray;
 use tokio::time::sleep;
 
@@ -158,7 +158,10 @@ impl Rounds<'_> {
     }
 
     async fn wait_for_recovery(&mut self) -> Result<()> {
-        let duration = self.wait_until_available(&[], MAX_RECOVERY_TIME).await?;
+        let duration = tokio::select! {
+            duration = self.wait_until_available(&[], MAX_RECOVERY_TIME) => duration?,
+            never = self.accept_last_logs(), if self.injector.count_lost_disks() >= 2 => never,
+        };
         self.report
             .lock()
             .add_sample("recovery_ms", duration.as_millis() as u64);
@@ -177,6 +180,21 @@ impl Rounds<'_> {
             .add_sample("group_recovery_ms", started_at.elapsed().as_millis() as u64);
         self.injector.record_recovery();
         liveness::check_usage(self.injector.deployment, self.report).await
+    }
+
+    /// Runs `accept-data-loss` for each tenant that asks for it. One disk of each group is intact,
+    /// so the history must still have every acknowledged write.
+    async fn accept_last_logs<T>(&self) -> T {
+        let deployment = &*self.injector.deployment;
+        let accept_last_log = async |tenant: &str| loop {
+            let result = deployment.build_client(0).execute(tenant, "SELECT 1").await;
+            if result.is_err_and(|error| format!("{error:#}").contains("accept-data-loss")) {
+                _ = deployment.run_actions(tenant, &["accept-data-loss"]).await;
+            }
+            sleep(Duration::from_millis(500)).await;
+        };
+        join_all((self.recorders.iter()).map(|recorder| accept_last_log(&recorder.tenant))).await;
+        std::future::pending().await
     }
 
     async fn wait_until_available(

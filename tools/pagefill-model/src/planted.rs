@@ -43,6 +43,8 @@ pub enum PlantedBug {
     EmptyDiskSuppliesLog,
     /// Rule 7: a silent member counts as one that has restarted without its log
     SilenceAnswers,
+    /// Rule 7: one log ends an epoch without an operator, once the other members have lost theirs
+    OneLogDecides,
     /// Rule 5: a candidate's first commit is an object of the next epoch, beside its seal
     CommitBesideSeal,
     /// Rule 6: an entry in doubt is revealed

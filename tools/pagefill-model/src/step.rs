@@ -98,14 +98,13 @@ impl World {
         })
     }
 
-    /// Returns whether the log's epoch is replicated, and every member has stopped and lost its log.
+    /// Returns whether the log's epoch is replicated, every member has stopped, and at most one has a log.
     pub(crate) fn is_tail_lost(&self) -> bool {
         let group = self.bucket.get_log().head.group;
         group.is_some_and(|group| {
             group.is_replicated
-                && group.iter_members().all(|member| {
-                    self.find_server(member).is_none() && !self.recovered_logs.contains_key(&member)
-                })
+                && (group.iter_members()).all(|member| self.find_server(member).is_none())
+                && (group.iter_members().filter(|member| self.has_log(*member))).count() < 2
         })
     }
 

@@ -286,8 +286,9 @@ impl Scheduler {
             Step::Host(_, Seal(..)) => seal,
             Step::Host(_, Restart(_)) => restart,
             Step::Host(_, Close) => close,
-            Step::Host(_, FailCall(_) | Flush | LearnEpoch | CopyDisk | AcceptLoss)
-            | Step::Disturb(_) => disturbance,
+            Step::Host(_, FailCall(_) | Flush | LearnEpoch | CopyDisk) | Step::Disturb(_) => {
+                disturbance
+            }
             _ if self.is_store_unreachable(step)
                 || get_resources(step).into_iter().any(is_stalled) =>
             {

@@ -39,6 +39,8 @@ pub struct World {
     pub(crate) counts: Counts,
     /// An epoch whose tail may be lost: an operator accepted that, or too many of its disks are old.
     pub(crate) forfeited_epoch: Option<Epoch>,
+    /// The last epoch for which an operator has accepted a loss.
+    accepted_loss_epoch: Option<Epoch>,
     /// It was lost, which ends the execution.
     pub(crate) has_forfeited_writes: bool,
     pub(crate) planted_bug: Option<PlantedBug>,
@@ -62,6 +64,7 @@ impl World {
             revealed_pageless_ids: BTreeSet::new(),
             counts: Counts::default(),
             forfeited_epoch: None,
+            accepted_loss_epoch: None,
             has_forfeited_writes: false,
             planted_bug,
             trace: None,
@@ -149,14 +152,22 @@ impl World {
         if tail.is_some() && matches!(self.recovered_logs.get(&member), Some(RecoveredLog::Old(_)))
         {
             self.old_donors.insert((member, epoch));
-            self.forfeit_tail_of_old_logs();
         }
+        self.forfeit_unrecoverable_tail();
         tail.map_or(Reply::LogMissing, Reply::RecoveredLog)
     }
 
-    /// Allows the loss of the current epoch's tail if two old logs have supplied, or if one has and
-    /// neither of the other members has its log.
-    fn forfeit_tail_of_old_logs(&mut self) {
+    /// Returns whether the stopped `member` can supply a log for the current epoch.
+    pub(crate) fn has_log(&self, member: MemberId) -> bool {
+        let epoch = self.bucket.get_log().head.position.epoch;
+        (self.recovered_logs.get(&member)).is_some_and(
+            |(RecoveredLog::Intact(log) | RecoveredLog::Old(log))| log.read_tail(epoch).is_some(),
+        )
+    }
+
+    /// Allows the loss of the current epoch's tail if two old logs have supplied, or if an operator
+    /// has accepted it and no member has an intact log.
+    fn forfeit_unrecoverable_tail(&mut self) {
         let head = &self.bucket.get_log().head;
         let members = || head.group.iter().flat_map(Group::iter_members);
         let old_count =
@@ -165,7 +176,8 @@ impl World {
             self.find_server(id).is_some()
                 || matches!(self.recovered_logs.get(&id), Some(RecoveredLog::Intact(_)))
         };
-        if old_count >= 2 || (old_count == 1 && !members().any(has_intact_log)) {
+        let is_accepted = self.accepted_loss_epoch == Some(head.position.epoch);
+        if old_count >= 2 || (is_accepted && !members().any(has_intact_log)) {
             self.forfeited_epoch = Some(head.position.epoch);
         }
     }
@@ -464,10 +476,18 @@ impl World {
             }
             Operation::AcceptLoss => {
                 let group = self.bucket.get_log().head.group;
-                self.forfeited_epoch = Some(epoch);
+                let members = || group.iter().flat_map(Group::iter_members);
+                let stopped_members = members().filter(|id| !self.has_log(*id)).collect();
+                // With this bug, the event stands for the candidate's own decision.
+                if self.planted_bug != Some(PlantedBug::OneLogDecides)
+                    || !members().any(|id| self.has_log(id))
+                {
+                    self.accepted_loss_epoch = Some(epoch);
+                    self.forfeit_unrecoverable_tail();
+                }
                 Event::AcceptLoss {
                     epoch,
-                    stopped_members: group.iter().flat_map(Group::iter_members).collect(),
+                    stopped_members,
                 }
             }
             Operation::FailCall(receiver) => {
@@ -486,7 +506,7 @@ impl World {
             Operation::Restart(restart) => {
                 counts.restarts += 1;
                 self.restart_host(host_index, restart);
-                self.forfeit_tail_of_old_logs();
+                self.forfeit_unrecoverable_tail();
                 return Ok(());
             }
         };

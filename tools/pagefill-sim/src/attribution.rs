@@ -29,7 +29,7 @@ struct Activity {
 }
 
 /// A request's error that names `accept-data-loss`, and that no recent fault explains. The loss of
-/// every member's log has no recovery time, and only the audit determines whether it occurred.
+/// two members' logs has no recovery time, and only the audit determines whether it occurred.
 struct DeferredError {
     tenant: TenantName,
     started_at: Duration,
@@ -90,10 +90,10 @@ fn parse_missing_tail_tenant(message: &str) -> Option<TenantName> {
     suffix.split_once('`')?.0.parse().ok()
 }
 
-/// Accepts the deferred errors of the requests to `tenant` that were sent from `all_logs_lost_at` on.
-pub fn attribute_to_lost_tail(tenant: &TenantName, all_logs_lost_at: Duration) {
+/// Accepts the deferred errors of the requests to `tenant` that were sent from `logs_lost_at` on.
+pub fn attribute_to_lost_tail(tenant: &TenantName, logs_lost_at: Duration) {
     DEFERRED_ERRORS.with_borrow_mut(|errors| {
-        errors.retain(|error| error.tenant != *tenant || error.started_at < all_logs_lost_at)
+        errors.retain(|error| error.tenant != *tenant || error.started_at < logs_lost_at)
     });
 }
 

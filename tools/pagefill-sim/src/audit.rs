@@ -97,7 +97,7 @@ pub async fn audit_cluster(cluster: &Cluster, checks_resources: bool) -> Result<
     }
     cluster.tenants.lock().retain(|tenant| !tenant.is_deleted());
     let mut tenants = cluster.tenants.lock().clone();
-    for tenant in tenants.iter_mut().filter(|_| cluster.may_lose_all_logs) {
+    for tenant in &mut tenants {
         *tenant = cluster.accept_lost_tail(tenant.clone()).await?;
     }
     check_recovery(&servers, &tenants).await?;

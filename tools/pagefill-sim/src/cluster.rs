@@ -91,6 +91,8 @@ pub struct Cluster {
     pub is_replicated: bool,
     /// Whether a tenant may lose the write-ahead logs of all its members.
     pub may_lose_all_logs: bool,
+    /// The one host that may get an old log which its mark does not show to be old.
+    pub undetected_log_host: std::sync::OnceLock<usize>,
     options: NodeOptions,
     rack_count: usize,
     start_count: AtomicUsize,
@@ -156,6 +158,7 @@ impl Cluster {
             network: Network::default(),
             is_replicated,
             may_lose_all_logs: profile == Profile::PowerFailures,
+            undetected_log_host: Default::default(),
             directory,
             options,
             rack_count,

@@ -58,8 +58,8 @@ impl Cluster {
         loss_times.iter().copied().find(|time| *time > started_at)
     }
 
-    /// If every member of a replicated epoch has lost its log, accepts the loss as an operator
-    /// would. Returns the tenant, with a new history if acknowledged writes were given up.
+    /// If two members of a replicated epoch have lost their logs, accepts the loss as an operator
+    /// would. Returns the tenant, with a new history only if the third has lost its log too.
     ///
     /// Whatever the tenant answers before that is checked as usual, so it is never silently older.
     pub async fn accept_lost_tail(&self, tenant: Arc<Tenant>) -> Result<Arc<Tenant>> {
@@ -67,11 +67,11 @@ impl Cluster {
         let log = Log::open_current(bucket, Priority::Commit).await?;
         let ownership = log.lock_head().state.ownership.clone();
         let ownership = ownership.filter(|ownership| ownership.is_replicated);
-        let Some(all_logs_lost_at) = ownership.and_then(|ownership| {
-            (ownership.iter_members()).try_fold(Duration::ZERO, |latest_time, member| {
-                Some(latest_time.max(self.find_log_loss_time(member)?))
-            })
-        }) else {
+        let members = ownership.iter().flat_map(|group| group.iter_members());
+        let mut loss_times =
+            Vec::from_iter(members.filter_map(|member| self.find_log_loss_time(member)));
+        loss_times.sort();
+        let Some(&second_loss_time) = loss_times.get(1) else {
             return Ok(tenant);
         };
         let server = choose(&self.list_servers());
@@ -80,7 +80,7 @@ impl Cluster {
             return Ok(tenant);
         }
         record_event("tail lost", format_args!("{}", tenant.name));
-        attribute_to_lost_tail(&tenant.name, all_logs_lost_at);
+        attribute_to_lost_tail(&tenant.name, second_loss_time);
         let name = tenant.name.clone();
         let result =
             server.run(|node| async move { node.takeovers.accept_data_loss(&name, None).await });
@@ -91,6 +91,9 @@ impl Cluster {
             "accept-data-loss of {} succeeded without effect",
             tenant.name
         );
+        if loss_times.len() == 2 {
+            return Ok(tenant);
+        }
         let contents = timeout(BACKUP_TIMEOUT, self.read_backup(&tenant.name)).await;
         let contents = contents.context("no progress: no restore after accept-data-loss")??;
         let mut history = tenant.history.lock().clone();

@@ -65,7 +65,8 @@ impl Cluster {
     }
 
     /// Returns `damaged`, but with the write-ahead log of `image` unless its damage is within the
-    /// assumptions: it is detected, and some log survives in a schedule that expects no loss.
+    /// assumptions: it is detected on all hosts but one, and some log survives in a schedule that
+    /// expects no loss.
     fn limit_log_damage(
         &self,
         host_index: usize,
@@ -80,8 +81,9 @@ impl Cluster {
             .filter(|(index, host)| *index != host_index && !host.log_loss_times.lock().is_empty())
             .count();
         let mut has_lost_unmarked_log = self.hosts[host_index].has_lost_unmarked_log.lock();
-        let is_allowed = ((is_marked && !*has_lost_unmarked_log) || damaged_log.is_empty())
-            && (self.may_lose_all_logs || other_loss_count < 2);
+        let is_detected = (is_marked && !*has_lost_unmarked_log) || damaged_log.is_empty();
+        let is_allowed = (self.may_lose_all_logs || other_loss_count < 2)
+            && (is_detected || *self.undetected_log_host.get_or_init(|| host_index) == host_index);
         if damaged_log != log && is_allowed {
             *has_lost_unmarked_log |= !is_marked;
             let kind = if damaged_log.is_empty() {

@@ -148,8 +148,8 @@ impl Tenant {
         Ok(())
     }
 
-    /// Returns whether a read ends in the error that asks an operator to accept a loss. Every
-    /// member has lost its log, which explains that error however long ago it happened.
+    /// Returns whether a read ends in the error that asks an operator to accept a loss. Two
+    /// members have lost their logs, which explains that error however long ago it happened.
     pub async fn is_tail_missing(&self, server: &Server) -> bool {
         for _ in 0..MAX_READ_ATTEMPT_COUNT {
             let started_at = get_time();

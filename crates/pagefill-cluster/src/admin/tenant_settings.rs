@@ -21,6 +21,8 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A change does not wait longer for a server that is to watch the manifest.
 const WATCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// S3 refuses the requests of a host whose clock is further off. A revocation cannot be taken back.
+const MAX_STORE_CLOCK_LEAD: Duration = Duration::from_secs(15 * 60);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
@@ -186,6 +188,15 @@ impl TenantCommands {
         if Duration::from_millis(issued_before_ms.saturating_sub(now_ms)) > MAX_ISSUER_CLOCK_SKEW {
             return Err(ErrorKind::InvalidRequest.with_message(format!(
                 "the revocation time {issued_before_ms} ms is in the future, and would refuse new tokens too; it is now {now_ms} ms"
+            )));
+        }
+        let earliest_ms = self.process.store.get_time_bounds().earliest_ms;
+        let lead = Duration::from_millis(issued_before_ms.saturating_sub(earliest_ms));
+        if lead > MAX_STORE_CLOCK_LEAD {
+            return Err(ErrorKind::Unavailable.with_message(format!(
+                "the store's clock is {} s ahead of that of server {}, so the revocation could refuse new tokens too; correct the clock, or use another server",
+                lead.as_secs(),
+                self.process.identity.id
             )));
         }
         let write = async move |bucket: TenantBucket| bucket.revoke_tokens(issued_before_ms).await;

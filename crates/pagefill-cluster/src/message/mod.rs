@@ -192,6 +192,8 @@ pub(crate) enum TenantRequest {
         name: u64,
         deadline_ms: u64,
     },
+    /// Asks how far the receiver, or an earlier process with its disk, has seen the log reach.
+    ReadLogEnd,
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);
@@ -270,6 +272,7 @@ pub(crate) enum Reply {
     Blocks(Bytes),
     Pages(PageBatch),
     Log(LogCopy),
+    LogEnd(Option<pagefill_storage::KnownEnd>),
 }
 
 pub(crate) type Payload = Arc<Commit>;

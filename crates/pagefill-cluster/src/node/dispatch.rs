@@ -154,6 +154,7 @@ impl Node {
             TenantRequest::ReadRecoveredLog { epoch, member } => self
                 .replication
                 .answer_recovered_log_request(tenant, epoch, member),
+            TenantRequest::ReadLogEnd => Reply::LogEnd(self.replication.log_ends.find_end(tenant)),
             TenantRequest::Follow(update) => self.follower.apply_update(tenant, update).await?,
             TenantRequest::AdoptProfile(contents) => {
                 self.follower.accept_profile(tenant, contents).await

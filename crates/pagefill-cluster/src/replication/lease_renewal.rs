@@ -87,7 +87,7 @@ impl LeaseRenewal {
                     tenant,
                     expires_at_ms,
                     ..
-                }) if self.process.store.get_unix_time_ms() < expires_at_ms => {
+                }) if self.process.store.get_time_bounds().earliest_ms < expires_at_ms => {
                     self.process
                         .spawn(self.clone().answer_shipping_request(tenant, entry.key));
                     continue;
@@ -130,7 +130,8 @@ impl LeaseRenewal {
     /// Deletes the objects under `prefix` of processes that have ended, or that will end if they ever
     /// run again. A running process replaces its token.
     async fn delete_expired_objects(&self, prefix: &str) -> Result<(), StoreError> {
-        let now = UNIX_EPOCH + Duration::from_millis(self.process.store.get_unix_time_ms());
+        let now_ms = self.process.store.get_time_bounds().earliest_ms;
+        let now = UNIX_EPOCH + Duration::from_millis(now_ms);
         let mut pages = (self.process.store).list_pages(prefix, None, Priority::Maintenance);
         while let Some(page) = pages.try_next().await? {
             let expired =

@@ -6,6 +6,7 @@ mod commit_notice;
 pub(crate) mod follower_state;
 pub(crate) mod group;
 pub(crate) mod lease_renewal;
+mod log_ends;
 mod opening;
 pub(crate) mod owner;
 mod probes;
@@ -38,6 +39,7 @@ use crate::{
     replication::{
         append_batches::AppendBatches,
         group::{GroupDriver, timers::Timers},
+        log_ends::LogEnds,
         owner::Owner,
         replica::Replica,
         replica_table::ReplicaTable,
@@ -72,6 +74,8 @@ pub(crate) struct Replication {
     _data_directory_lock: File,
     #[new(default)]
     pub wal: WriteAheadLog,
+    #[new(default)]
+    pub log_ends: Arc<LogEnds>,
     #[new(default)]
     drivers: Mutex<HashMap<TenantName, Arc<GroupDriver>>>,
     #[new(default)]

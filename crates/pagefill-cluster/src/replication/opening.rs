@@ -81,8 +81,11 @@ impl Replication {
         let bucket = TenantBucket::new(&self.process.store, tenant);
         let log = match copy {
             Some(copy) => Log::open_from_copy(bucket, copy, priority).await?,
-            None => Arc::new(Log::open_for_serving(bucket, priority).await?),
+            None => Arc::new(Log::open_settled(bucket, priority).await?),
         };
+        if let Some(end) = self.log_ends.find_end(tenant) {
+            log.record_known_end(end);
+        }
         let volume = Volume::open(
             self.process.get_tenant_directory(tenant),
             log.clone(),
@@ -102,6 +105,7 @@ impl Replication {
             volume,
             key_ring: self.key_ring.clone(),
             driver: self.get_driver(tenant),
+            log_ends: self.log_ends.clone(),
             owner: Mutex::default(),
             follower: FollowerState::new().into(),
             follower_wakeup: Notify::new(),

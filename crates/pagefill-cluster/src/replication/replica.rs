@@ -5,10 +5,11 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use futures::future::BoxFuture;
 use pagefill_format::{NodeIdentity, Position, Slot, TenantName};
 use pagefill_runtime::NextFlight;
 use pagefill_sqlite::{Database, Workload};
-use pagefill_storage::{Log, LogHead, LogObserver, StorageError};
+use pagefill_storage::{KnownEnd, Log, LogHead, LogObserver, StorageError};
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
@@ -19,7 +20,9 @@ use crate::{
     keys::ring::KeyRing,
     message::route::Route,
     placement::GroupPeers,
-    replication::{follower_state::FollowerState, group::GroupDriver, owner::Owner},
+    replication::{
+        follower_state::FollowerState, group::GroupDriver, log_ends::LogEnds, owner::Owner,
+    },
 };
 
 pub(crate) struct Replica {
@@ -29,6 +32,7 @@ pub(crate) struct Replica {
     pub database: Arc<Database>,
     pub key_ring: Option<Arc<KeyRing>>,
     pub driver: Arc<GroupDriver>,
+    pub(super) log_ends: Arc<LogEnds>,
     /// Changed only by the driver.
     pub(super) owner: Mutex<Option<Arc<Owner>>>,
     pub follower: Mutex<FollowerState>,
@@ -55,6 +59,18 @@ pub(crate) struct Replica {
 impl LogObserver for Replica {
     fn observe_head(&self, head: &LogHead) {
         self.driver.observe_head(self, head);
+        // An end is removed once the manifest has reached it, and otherwise only moves forward.
+        let end = head.get_known_end();
+        self.log_ends
+            .replace_end(&self.tenant, end, |known| match end {
+                _ if head.state.is_deleted => false,
+                Some(_) => known.position >= head.state.position,
+                None => known.position > head.state.position,
+            });
+    }
+
+    fn persist_known_end(&self, end: KnownEnd) -> BoxFuture<'_, ()> {
+        Box::pin(self.log_ends.persist_end(&self.tenant, end))
     }
 }
 

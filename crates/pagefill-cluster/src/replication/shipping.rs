@@ -9,9 +9,9 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use pagefill_format::{
-    Commit, Epoch, FormatError, LayerId, LayerImage, LayerKind, LogRecord, PageNumber, PageSize,
-    Position, Seal, Txid, encode_mergeable_layer, encode_resident_layer, envelope::Envelope,
-    merge_resident_layers,
+    Commit, Epoch, FormatError, LayerId, LayerImage, LayerKind, LogRecord, MERGE_INTERVAL_MS,
+    PageNumber, PageSize, Position, Seal, Txid, encode_mergeable_layer, encode_resident_layer,
+    envelope::Envelope, merge_resident_layers,
 };
 use pagefill_runtime::RetryPolicy;
 use pagefill_storage::{StorageError, run_blocking};
@@ -22,8 +22,10 @@ use crate::{message::LogEntry, replication::replica::Replica};
 
 /// A tenant that writes less than about 10 times a second rarely has this many records in flight.
 const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
-/// Entries that are shipped together stay separate restore points unless they are this close in time.
-const RESTORE_POINT_INTERVAL_MS: u64 = 250;
+/// Each entry is a restore point, unless over this many in one `MERGE_INTERVAL_MS` follow each
+/// other within `MAX_MERGED_SPACING_MS` on average. Those would multiply the bucket's bytes.
+const MAX_UNMERGED_ENTRY_COUNT: usize = 16;
+const MAX_MERGED_SPACING_MS: u64 = 4;
 /// A takeover that has just read the log does not read it again before its seal.
 const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
 const RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(250));
@@ -77,6 +79,13 @@ impl PageSet {
             self.pages.iter().map(|(number, page)| (*number, &page[..])),
         )
     }
+}
+
+fn is_dense(entries: &[LogEntry]) -> bool {
+    let [first_ms, last_ms] =
+        [0, entries.len() - 1].map(|index| entries[index].payload.timestamp_ms);
+    entries.len() > MAX_UNMERGED_ENTRY_COUNT
+        && last_ms.abs_diff(first_ms) < MAX_MERGED_SPACING_MS * entries.len() as u64
 }
 
 /// Returns one commit with the effect of `entries`, which are resident if there are several.
@@ -134,16 +143,16 @@ impl Replica {
         }
     }
 
-    /// Merges the entries of each `RESTORE_POINT_INTERVAL_MS`.
+    /// Merges the entries of each `MERGE_INTERVAL_MS` in which they are dense.
     async fn merge_intervals(self: &Arc<Self>, epoch: Epoch, entries: &[LogEntry]) -> Vec<Commit> {
-        let get_interval =
-            |entry: &LogEntry| entry.payload.timestamp_ms / RESTORE_POINT_INTERVAL_MS;
+        let get_interval = |entry: &LogEntry| entry.payload.timestamp_ms / MERGE_INTERVAL_MS;
         let can_merge = move |first: &LogEntry, second: &LogEntry| {
             first.is_resident && second.is_resident && get_interval(first) == get_interval(second)
         };
         let page_size = self.volume.page_size;
         let merge = move |entries: &[LogEntry]| {
-            let runs = entries.chunk_by(can_merge);
+            let runs = (entries.chunk_by(can_merge))
+                .flat_map(|run| run.chunks(if is_dense(run) { run.len() } else { 1 }));
             (runs.map(|run| Ok(merge_entries(epoch, page_size, run)?))).collect()
         };
         self.retry_forever(|| async move {

@@ -271,6 +271,7 @@ impl Replication {
         self: &Arc<Self>,
         mut mark_writer: MarkWriter,
     ) -> Result<(), StorageError> {
+        self.open_log_ends().await;
         let old_mark = mark_writer.old_mark.clone();
         let (replication, log_id) = (
             self.clone(),

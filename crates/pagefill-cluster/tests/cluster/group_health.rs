@@ -275,6 +275,8 @@ async fn drain_fails_while_a_log_that_was_not_mounted_has_the_only_copy_of_commi
     assert!(error.message.contains("such as app"), "{error}");
     cluster.crash_servers(&[witness]);
     cluster.start_server(witness, Some(&wal_directory)).await;
+    let takeovers = &cluster.get_node(witness).takeovers;
+    (takeovers.accept_data_loss(&cluster.tenant, None).await).unwrap();
     (cluster.get_node(witness).servers.drain_node(&node_id).await).unwrap();
     cluster.crash_servers(&[witness]);
     assert_eq!(cluster.count_rows(owner).await.unwrap(), 3);

@@ -69,6 +69,26 @@ async fn old_copy_of_one_log_does_not_decide_while_a_member_is_unresponsive() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn old_copy_of_one_log_does_not_decide_after_the_loss_of_the_others() {
+    let mut cluster = Cluster::start(3, Durability::Replicated).await;
+    let group @ [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 1).await;
+    sleep(Duration::from_millis(100)).await;
+    let old_copy = cluster.directory.path().join("old");
+    copy_files(&cluster.get_wal_directory(witness), &old_copy);
+    cluster.insert_rows(owner, 4).await;
+    cluster.crash_servers(&group);
+    cluster.start_server(witness, Some(&old_copy)).await;
+    for index in [owner, standby] {
+        cluster.start_server(index, None).await;
+    }
+    sleep(SETTLING_TIME).await;
+    cluster.assert_tail_is_missing(witness).await;
+    cluster.accept_data_loss(witness).await.unwrap();
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_logs_decide_without_the_third_member() {
     let (mut cluster, [_, standby, witness], outsider) = crash_group().await;
     cluster.restart_server(standby).await;
@@ -124,6 +144,7 @@ async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
         .lock()
         .remove(&cluster.processes[standby].address);
     sleep(2 * SETTLING_TIME).await;
+    cluster.accept_data_loss(owner).await.unwrap();
     assert_eq!(cluster.count_rows(owner).await.unwrap(), 5);
 }
 
@@ -288,6 +309,31 @@ async fn outsider_does_not_seal_the_slot_of_a_lost_record() {
         }
         let write = cluster.execute(outsider, "INSERT INTO item VALUES (1)");
         let error = write.await.unwrap_err();
+        assert!(error.message.contains(lost_key.as_ref()), "{error}");
+        assert_eq!(cluster.list_keys(lost_key.as_ref()).await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_server_seals_the_slot_of_a_last_record_that_the_restarted_owner_has_seen() {
+    for router_index in 0..4 {
+        let mut cluster = Cluster::start(4, Durability::Bucket).await;
+        let [owner, ..] = cluster.get_group(0).await;
+        cluster.insert_rows(owner, 3).await;
+        cluster.crash_servers(&[0, 1, 2, 3]);
+        // The owner's disk is as it was at the last acknowledgement, and the others are empty.
+        let log_ends = std::fs::read(cluster.processes[owner].data_directory.join("log-ends"));
+        let data_directory = cluster.directory.path().join("restarted");
+        std::fs::create_dir(&data_directory).unwrap();
+        std::fs::write(data_directory.join("log-ends"), log_ends.unwrap()).unwrap();
+        let lost_key = cluster.list_keys("/app/log/").await.pop().unwrap();
+        cluster.network.bucket.delete(&lost_key).await.unwrap();
+        cluster.start_server_in(owner, data_directory).await;
+        for index in (0..4).filter(|index| *index != owner) {
+            cluster.start_server(index, None).await;
+        }
+        sleep(SETTLING_TIME).await;
+        let error = cluster.count_rows(router_index).await.unwrap_err();
         assert!(error.message.contains(lost_key.as_ref()), "{error}");
         assert_eq!(cluster.list_keys(lost_key.as_ref()).await, []);
     }

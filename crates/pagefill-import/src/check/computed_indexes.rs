@@ -10,10 +10,13 @@ use crate::sql::quote_identifier;
 
 /// Selects the table's row in `sqlite_schema` and the name of each index whose entries depend on an
 /// expression or a collation. Those can differ between versions of SQLite, or be the application's own.
-pub const COMPUTED_INDEXES_QUERY: &str = "SELECT DISTINCT tables.rowid, indexes.name
+/// The third column says that a collation may be named: `BINARY` then means the application's too.
+pub const COMPUTED_INDEXES_QUERY: &str = "SELECT DISTINCT tables.rowid, indexes.name,
+        EXISTS (SELECT 1 FROM sqlite_schema WHERE name IN (tables.name, indexes.name)
+            AND sql LIKE '%COLLATE%BINARY%') AS has_named_collation
     FROM sqlite_schema AS tables, pragma_index_list(tables.name) AS indexes,
         pragma_index_xinfo(indexes.name) AS columns
-    WHERE tables.type = 'table' AND tables.rootpage > 0 AND (indexes.partial OR columns.cid = -2
+    WHERE tables.type = 'table' AND tables.rootpage > 0 AND (has_named_collation OR indexes.partial OR columns.cid = -2
         OR columns.coll != 'BINARY' COLLATE NOCASE
         OR columns.cid IN (SELECT cid FROM pragma_table_xinfo(tables.name) WHERE hidden = 2))";
 
@@ -33,6 +36,10 @@ struct ComputedIndex {
     reindex_sql: String,
 }
 
+fn is_real(text: &str) -> bool {
+    text.parse::<f64>().is_ok() && text.parse::<i64>().is_err()
+}
+
 fn may_differ_in_source(connection: &Connection, reindex_sql: &str) -> Result<bool> {
     let mut statement = connection.prepare(&format!("EXPLAIN {reindex_sql}"))?;
     let mut instructions = statement.query([])?;
@@ -41,6 +48,8 @@ fn may_differ_in_source(connection: &Connection, reindex_sql: &str) -> Result<bo
         let operand = instruction.get_ref("p4")?.as_bytes_or_null()?;
         let operand = String::from_utf8_lossy(operand.unwrap_or_default());
         if !STABLE_OPCODES.split(' ').any(|stable| stable == opcode)
+            // An affinity can convert such a string to a REAL.
+            || (opcode == "String8" && is_real(operand.trim()))
             || COLLATIONS.iter().any(|name| operand.contains(name))
         {
             return Ok(true);
@@ -59,7 +68,7 @@ fn list_possibly_stale_indexes(connection: &Connection) -> Result<Vec<ComputedIn
             // A statement cannot hold a name that is not UTF-8.
             Err(_) => "REINDEX".to_owned(),
         };
-        if may_differ_in_source(connection, &reindex_sql)? {
+        if row.get(2)? || may_differ_in_source(connection, &reindex_sql)? {
             indexes.push(ComputedIndex {
                 table_rowid: row.get(0)?,
                 reindex_sql,
@@ -108,12 +117,21 @@ mod tests {
             CREATE INDEX collated ON t (b COLLATE nocase);
             CREATE INDEX virtual_text ON t (c);
             CREATE INDEX concatenated ON t ('EUR ' || a);
+            CREATE INDEX named_binary ON t (b COLLATE binary);
+            CREATE INDEX real_text ON t (b) WHERE a > '35.433643';
             CREATE INDEX rounded ON t (b) WHERE round(a, 2) > 1";
         connection.execute_batch(schema).unwrap();
         let indexes = list_possibly_stale_indexes(&connection).unwrap();
         let mut statements = Vec::from_iter(indexes.into_iter().map(|index| index.reindex_sql));
         statements.sort();
-        let expected = ["collated", "concatenated", "rounded", "virtual_text"];
+        let expected = [
+            "collated",
+            "concatenated",
+            "named_binary",
+            "real_text",
+            "rounded",
+            "virtual_text",
+        ];
         assert_eq!(
             statements,
             expected.map(|name| format!("REINDEX main.\"{name}\""))

@@ -8,6 +8,7 @@ mod full_text;
 mod join_scopes;
 mod pages;
 mod row_sizes;
+mod semantics;
 mod view_rowids;
 
 use anyhow::{Context, Result};
@@ -21,11 +22,19 @@ pub use full_text::{FullTextPolicy, rebuild_full_text_indexes};
 pub use row_sizes::{check_row_sizes, find_max_payload_size};
 pub use view_rowids::{EXPLAIN_SUBCOMMAND, explain_standard_input};
 
+/// What the operator accepts, or wants repaired.
+#[derive(Clone, Copy, Default)]
+pub struct CheckPolicy {
+    pub full_text: FullTextPolicy,
+    /// Skips `check_semantics`.
+    pub accepts_server_semantics: bool,
+}
+
 #[derive(Clone, Copy)]
 pub struct CheckOptions {
     /// The servers' limit on the size of a row.
     pub max_value_size: ByteSize,
-    pub full_text_policy: FullTextPolicy,
+    pub policy: CheckPolicy,
 }
 
 /// The context of an error of `check_pages`.
@@ -34,20 +43,23 @@ pub struct CheckOptions {
 pub struct IntegrityCheckFailure;
 
 /// Leaves the servers' functions registered on `connection`, for the checks and repairs that follow.
-fn check_schema(connection: &Connection) -> Result<()> {
+fn check_schema(connection: &Connection, policy: CheckPolicy) -> Result<()> {
     register_functions(connection)?;
     extensions::check_extensions(connection)?;
+    if !policy.accepts_server_semantics {
+        semantics::check_semantics(connection)?;
+    }
     view_rowids::check_view_rowids(connection)
 }
 
 /// Runs every check, which reads all pages. Returns the full-text indexes that the tenant's copy must rebuild.
 pub fn check_database(connection: &Connection, options: CheckOptions) -> Result<Vec<String>> {
-    check_schema(connection)?;
+    check_schema(connection, options.policy)?;
     let has_finding = pages::check_pages(connection).context(IntegrityCheckFailure)?;
     check_row_sizes(connection, options.max_value_size)?;
     column_defaults::check_column_defaults(connection)?;
     let baseline = Baseline::PageCheck { has_finding };
-    check_full_text_indexes(connection, options.full_text_policy, baseline)
+    check_full_text_indexes(connection, options.policy.full_text, baseline)
 }
 
 /// Checks what the application can have changed since `check_database` returned `stale_indexes`, and
@@ -55,10 +67,14 @@ pub fn check_database(connection: &Connection, options: CheckOptions) -> Result<
 /// writable, and again behind it.
 pub fn check_late_changes(
     connection: &Connection,
-    policy: FullTextPolicy,
+    policy: CheckPolicy,
     stale_indexes: &[String],
 ) -> Result<Vec<String>> {
-    check_schema(connection)?;
+    check_schema(connection, policy)?;
     column_defaults::check_column_defaults(connection)?;
-    check_full_text_indexes(connection, policy, Baseline::EarlierState(stale_indexes))
+    check_full_text_indexes(
+        connection,
+        policy.full_text,
+        Baseline::EarlierState(stale_indexes),
+    )
 }

@@ -183,9 +183,13 @@ fn describe_problem(sql: &str, actual: &Program, legacy: &Program) -> Option<Str
         // Only a source without view rowids can run it.
         (Ok(_), Err(_)) => None,
         // The error also prevents the comparison of the table's other triggers.
-        (Err(message), Err(_)) => (!sql.starts_with("SELECT")
-            && !message.ends_with(NO_TRIGGER_MESSAGE))
-        .then(|| message.clone()),
+        (Err(message), Err(_)) if !sql.starts_with("SELECT") => {
+            (!message.ends_with(NO_TRIGGER_MESSAGE)).then(|| message.clone())
+        }
+        // Older versions resolve some rowid names that neither mode does.
+        (Err(message), Err(_)) => (message.split([' ', '.', '"']))
+            .any(|word| is_any_keyword(word, &ROWID_NAMES))
+            .then(|| message.clone()),
         (Err(message), Ok(_)) => Some(message.clone()),
     }
 }

@@ -7,7 +7,7 @@ use pagefill_format::TenantName;
 use pagefill_storage::{BackupReport, IncrementalImport, Progress, StorageError, run_blocking};
 use pagefill_store::Store;
 
-use super::fence::{add_activation, install_fence, is_fenced};
+use super::fence::{add_activation, install_fence, is_fenced, read_pending_imports};
 use super::live_database::{
     LiveDatabase, begin_read_transaction, check_no_page_checksums, open_database,
 };
@@ -33,7 +33,6 @@ pub async fn import_with_cutover(
     }))
     .with_context(|| format!("cannot import {name}"))?;
     let result = IncrementalImport::start(store, tenant).await;
-    // `--all` would report it as done.
     ensure!(
         was_fenced || !matches!(result, Err(StorageError::TenantExists(_))),
         "tenant {tenant} already exists, but {name} has not been cut over and accepts writes"
@@ -54,7 +53,7 @@ pub async fn import_with_cutover(
         let (source_path, stale_indexes) = (path.clone(), mirror.stale_indexes.clone());
         let check_source = move || {
             let reader = begin_read_transaction(&source_path)?;
-            check_late_changes(&reader, options.full_text_policy, &stale_indexes)
+            check_late_changes(&reader, options.policy, &stale_indexes)
         };
         mirror.stale_indexes = (run_blocking(check_source).await)
             .with_context(|| format!("cannot import {name}, which still accepts writes"))?;
@@ -73,10 +72,17 @@ pub async fn import_with_cutover(
         let stack = (import.prepare_activation(&mirror.get_changes(), progress)).await?;
         // However this process ends, `cutover --undo` first settles what the source lists.
         // The entry always stays: after a lost reply, even `Superseded` can follow an applied activation.
-        run_blocking(move || add_activation(&path, &activation)).await?;
+        let (source_path, activation) = (path.clone(), activation.clone());
+        run_blocking(move || add_activation(&source_path, &activation)).await?;
         anyhow::Ok(activator.activate_tenant(&import, &stack).await?)
     };
-    cut_over.await.with_context(|| {
+    let report = cut_over.await.with_context(|| {
         format!("{name} may refuse writes; run this command again, or `pagefill cutover --undo`")
-    })
+    })?;
+    let imports = run_blocking(move || read_pending_imports(&open_database(&path)?)).await?;
+    ensure!(
+        imports.activations.contains(&activation),
+        "tenant {tenant} has been created, but the cutover of {name} has been undone with --force; delete the tenant"
+    );
+    Ok(report)
 }

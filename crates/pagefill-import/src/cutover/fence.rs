@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
+use pagefill_format::PageNumber;
 use rusqlite::{Connection, OptionalExtension, types::FromSql};
 
 use super::live_database::open_database;
@@ -20,7 +21,8 @@ use crate::sql::{query_texts, quote_identifier};
 const MARKER_NAME: &str = "_pagefill_cutover";
 /// It lists the activations that a store has applied or may still apply, and outlives a repeated cutover.
 const ACTIVATIONS_NAME: &str = "_pagefill_cutover_activations";
-/// It lists the ids of the cutovers that a follower may act on, and outlives a repeated cutover.
+/// It lists the ids of the cutovers that a follower may act on, each after its registered token,
+/// and outlives a repeated cutover.
 const CUTOVER_IDS_NAME: &str = "_pagefill_cutover_ids";
 /// It exists if a cutover has replaced the fence of an earlier release.
 const EARLIER_RELEASE_NAME: &str = "_pagefill_cutover_earlier_release";
@@ -43,6 +45,8 @@ pub struct Marker {
 #[derive(PartialEq)]
 pub struct PendingImports {
     pub cutover_ids: Vec<u64>,
+    /// The ids of the records by which followers have registered their tokens, oldest first.
+    pub token_ids: Vec<u64>,
     pub activations: Vec<String>,
     /// Such a fence identifies neither the store nor the tenant of its import.
     pub has_earlier_release_fence: bool,
@@ -90,12 +94,16 @@ fn has_earlier_release_fence(connection: &Connection) -> Result<bool> {
     )
 }
 
-/// Leaves out the one page of each table that can change behind a fence.
-pub fn compute_checksum(connection: &Connection, checksums: &PageChecksums) -> Result<String> {
+/// Returns the one page of each table that can change behind a fence.
+pub fn list_changing_pages(connection: &Connection) -> Result<Vec<PageNumber>> {
     let mut statement = connection
         .prepare("SELECT rootpage FROM sqlite_schema WHERE rootpage > 0 AND name IN (?, ?)")?;
     let root_pages = statement.query_map([LITESTREAM_TABLE_NAME, MARKER_NAME], |row| row.get(0))?;
-    Ok(checksums.combine_checksums(&root_pages.collect::<Result<Vec<_>, _>>()?))
+    Ok(root_pages.collect::<Result<_, _>>()?)
+}
+
+pub fn compute_checksum(connection: &Connection, checksums: &PageChecksums) -> Result<String> {
+    Ok(checksums.combine_checksums(&list_changing_pages(connection)?))
 }
 
 pub fn write_checksum(path: &Path, checksum: &str) -> Result<()> {
@@ -156,13 +164,16 @@ pub fn install_fence(path: &Path, token: Option<CutoverToken>) -> Result<()> {
             connection.execute_batch(&sql)?;
         }
         drop_marker(connection)?;
-        let cutover_id = token.map(|_| fastrand::i64(..));
-        if let Some(cutover_id) = cutover_id {
+        // The id of a registered token is negative.
+        let cutover_id = token.map(|_| fastrand::i64(0..));
+        if let Some((token, cutover_id)) = token.zip(cutover_id) {
             create_trigger(connection)?;
-            connection.execute_batch(&format!(
-                "CREATE TABLE IF NOT EXISTS {CUTOVER_IDS_NAME} (cutover_id INTEGER);
-                 INSERT INTO {CUTOVER_IDS_NAME} VALUES ({cutover_id})"
-            ))?;
+            let sql = format!("CREATE TABLE IF NOT EXISTS {CUTOVER_IDS_NAME} (cutover_id INTEGER)");
+            connection.execute_batch(&sql)?;
+            let token_id = token.get_record_id().map(u64::cast_signed);
+            for id in token_id.into_iter().chain([cutover_id]) {
+                connection.execute(&format!("INSERT INTO {CUTOVER_IDS_NAME} VALUES (?)"), [id])?;
+            }
         }
         let sql = format!(
             "CREATE TABLE {MARKER_NAME} AS SELECT ? AS checksum, ? AS timestamp_ms, ? AS cutover_id, ? AS token"
@@ -225,9 +236,16 @@ fn list_values<T: FromSql>(connection: &Connection, table: &str) -> Result<Vec<T
 }
 
 pub fn read_pending_imports(connection: &Connection) -> Result<PendingImports> {
-    let cutover_ids = list_values(connection, CUTOVER_IDS_NAME)?;
+    let ids = list_values(connection, CUTOVER_IDS_NAME)?.into_iter();
+    let (mut token_ids, cutover_ids): (Vec<_>, _) =
+        (ids.map(i64::cast_unsigned)).partition(|id| CutoverToken::is_record_id(*id));
+    // `cutover` of `0059abb1` writes the token only to the marker.
+    let last_token = read_marker(connection)?.and_then(|marker| marker.token);
+    token_ids.extend(last_token.and_then(CutoverToken::get_record_id));
+    token_ids.dedup();
     Ok(PendingImports {
-        cutover_ids: cutover_ids.into_iter().map(i64::cast_unsigned).collect(),
+        cutover_ids,
+        token_ids,
         activations: list_values(connection, ACTIVATIONS_NAME)?,
         has_earlier_release_fence: has_earlier_release_fence(connection)?,
     })
@@ -263,6 +281,6 @@ mod tests {
             rebuilds_stale: true,
             accepts_unverified: false,
         };
-        assert_eq!(marker.token.unwrap().get_full_text_policy(), expected);
+        assert_eq!(marker.token.unwrap().get_policy().full_text, expected);
     }
 }

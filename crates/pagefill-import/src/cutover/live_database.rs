@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use pagefill_format::page_checksum::{has_checksum_trailer, has_page_checksums};
 use pagefill_format::{PageNumber, PageSize};
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OpenFlags, config::DbConfig, ffi};
@@ -21,9 +22,6 @@ use crate::stable_image::{BUSY_TIMEOUT, append_suffix};
 const WAL_HEADER_BYTES: usize = 32;
 const WAL_SALTS_OFFSET: usize = 16;
 const WAL_FRAME_HEADER_BYTES: usize = 24;
-const RESERVED_BYTE_COUNT_OFFSET: usize = 20;
-/// SQLite's checksum VFS is active for a database with exactly this many reserved bytes in each page.
-const PAGE_CHECKSUM_BYTES: u8 = 8;
 /// SQLite never writes the page at this offset.
 const LOCK_BYTE_OFFSET: u32 = 1 << 30;
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -129,16 +127,13 @@ pub fn check_no_page_checksums(path: &Path, connection: &Connection) -> Result<(
     // The file is read last, so that it has the pages of a concurrent checkpoint.
     let wal_page = read_first_wal_page(path, page_size)?;
     let file_page = read_first_file_page(connection)?;
-    let has_trailer = |page: &[u8]| page[RESERVED_BYTE_COUNT_OFFSET] == PAGE_CHECKSUM_BYTES;
-    let has_checksum =
-        |page: &[u8]| has_trailer(page) && !page.ends_with(&[0; PAGE_CHECKSUM_BYTES as usize]);
     // The VFS may compute checksums only at the checkpoint, so a new trailer counts even if it is zero.
-    let has_checksums = has_checksum(&file_page)
+    let has_checksums = has_page_checksums(&file_page)
         || wal_page.is_some_and(|page| {
-            has_checksum(&page) || (has_trailer(&page) && !has_trailer(&file_page))
+            has_page_checksums(&page) || (has_checksum_trailer(&page) && !has_checksum_trailer(&file_page))
         })
         // The VFS accepts a file with zeroed trailers only while it reads no page from it.
-        || (has_trailer(&file_page)
+        || (has_checksum_trailer(&file_page)
             && has_all_pages_in_wal(path, connection, page_size).or_else(ignore_truncated_wal)?);
     // A checkpoint without that VFS would write pages with invalid checksums.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, has_checksums)?;

@@ -10,6 +10,7 @@ mod undo;
 mod write_version;
 
 pub use direct::import_with_cutover;
+pub use live_database::open_database;
 pub use replicated::cut_over_databases;
 pub use token::CutoverToken;
 pub use undo::undo_cutovers;

@@ -66,12 +66,8 @@ fn check_source(path: &Path, token: CutoverToken) -> Result<()> {
         "Litestream has never replicated it; `pagefill import --cutover` needs no replica"
     );
     if !fence::is_fenced(&connection)? {
-        check_late_changes(
-            &begin_read_transaction(path)?,
-            token.get_full_text_policy(),
-            &[],
-        )
-        .context("it still accepts writes, because its import would fail")?;
+        check_late_changes(&begin_read_transaction(path)?, token.get_policy(), &[])
+            .context("it still accepts writes, because its import would fail")?;
     }
     Ok(())
 }

@@ -5,32 +5,51 @@ use std::str::FromStr;
 
 use anyhow::{Context, Error};
 
-use crate::check::FullTextPolicy;
+use crate::check::{CheckPolicy, FullTextPolicy};
 
 const REBUILD_BIT: u64 = 1;
 const ACCEPT_BIT: u64 = 2;
-const POLICY_BIT_COUNT: u32 = 2;
+const SEMANTICS_BIT: u64 = 4;
+const POLICY_BIT_COUNT: u32 = 3;
+/// The high bits of a token that its follower has registered in its store. One of `0059abb1` has random ones.
+const REGISTERED_PREFIX: u64 = 0xc07e5;
+const PREFIX_SHIFT: u32 = 44;
 
 /// A marker with this token was written after the process that printed it had started. So no undo
 /// precedes that process, however late the replica is and whatever the clocks say.
 ///
-/// Its low bits are the process's `FullTextPolicy`, so that `cutover` can refuse, while the source
+/// Its low bits are the process's `CheckPolicy`, so that `cutover` can refuse, while the source
 /// still accepts writes, what the import would refuse afterwards. Its text ends in a checksum, so that
 /// a mistyped token stops no writes. It is not a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CutoverToken(u64);
 
 impl CutoverToken {
-    pub fn generate(policy: FullTextPolicy) -> Self {
-        let policy_bits = u64::from(policy.rebuilds_stale) * REBUILD_BIT
-            + u64::from(policy.accepts_unverified) * ACCEPT_BIT;
-        Self(fastrand::u64(..) << POLICY_BIT_COUNT | policy_bits)
+    pub fn generate(policy: CheckPolicy) -> Self {
+        let policy_bits = u64::from(policy.full_text.rebuilds_stale) * REBUILD_BIT
+            + u64::from(policy.full_text.accepts_unverified) * ACCEPT_BIT
+            + u64::from(policy.accepts_server_semantics) * SEMANTICS_BIT;
+        let random_bits =
+            fastrand::u64(..1 << PREFIX_SHIFT) >> POLICY_BIT_COUNT << POLICY_BIT_COUNT;
+        Self(REGISTERED_PREFIX << PREFIX_SHIFT | random_bits | policy_bits)
     }
 
-    pub(crate) fn get_full_text_policy(self) -> FullTextPolicy {
-        FullTextPolicy {
-            rebuilds_stale: self.0 & REBUILD_BIT != 0,
-            accepts_unverified: self.0 & ACCEPT_BIT != 0,
+    pub(crate) fn is_record_id(id: u64) -> bool {
+        id >> PREFIX_SHIFT == REGISTERED_PREFIX
+    }
+
+    /// Returns the id of the cutover record that exists only in the follower's store and its copies.
+    pub(crate) fn get_record_id(self) -> Option<u64> {
+        Self::is_record_id(self.0).then_some(self.0)
+    }
+
+    pub(crate) fn get_policy(self) -> CheckPolicy {
+        CheckPolicy {
+            full_text: FullTextPolicy {
+                rebuilds_stale: self.0 & REBUILD_BIT != 0,
+                accepts_unverified: self.0 & ACCEPT_BIT != 0,
+            },
+            accepts_server_semantics: self.0 & SEMANTICS_BIT != 0 || !Self::is_record_id(self.0),
         }
     }
 }

@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use futures::{StreamExt, future::try_join_all, stream};
 use pagefill_format::TenantName;
-use pagefill_storage::{check_not_copy, is_store_in_use, undo_cutover};
+use pagefill_storage::{
+    CopyError, StorageError, check_not_copy, has_cutover_record, is_store_in_use, undo_cutover,
+};
 use pagefill_store::{Store, StoreOptions, Tuning};
 
 use super::fence::{self, PendingImports};
@@ -14,63 +16,114 @@ use super::replicated::describe_failure;
 use crate::activation::{Activation, CANCELLATION_TIMEOUT};
 
 const CANCELLATION_CONCURRENCY: usize = 16;
-const STORE_FAILURE_REMEDY: &str = "repeat this with the store's credentials once it answers, or \
-    stop the import, pass --force, and delete the tenant if it appears";
+const STORE_FAILURE_REMEDY: &str = "repeat this with the store's credentials once it answers";
+const FORCE_REMEDY: &str = "or stop the import, pass --force, and delete the tenant if it appears";
 
-/// Records in the store that `cutover_ids` are undone. Returns the tenants that they have created.
-async fn cancel_followers(cutover_ids: &[u64], options: &StoreOptions) -> Result<Vec<TenantName>> {
-    if cutover_ids.is_empty() {
-        return Ok(Vec::new());
+fn check_no_tenant(tenant: Option<&TenantName>) -> Result<()> {
+    match tenant {
+        Some(tenant) => bail!(
+            "an import has created tenant {tenant}; point the application at it, or delete it and repeat this"
+        ),
+        None => Ok(()),
     }
+}
+
+/// What the store of `--store` shows about the followers of a database.
+struct FollowerCancellation {
+    /// The tenants that they have created.
+    tenants: Vec<TenantName>,
+    /// False if an earlier follower may use another store.
+    has_all_tokens: bool,
+}
+
+/// Records in the store that the cutovers of `imports` are undone. Fails unless that is the store of
+/// the last follower.
+async fn cancel_followers(
+    imports: &PendingImports,
+    options: &StoreOptions,
+) -> Result<FollowerCancellation> {
     let location = &options.store;
     ensure!(
         !location.is_empty(),
-        "`import --follow` may yet create a tenant from its cutover; pass the import's --store, \
-         with its credentials, or --force if no import has run"
+        "`import --follow` may yet create a tenant from its cutover; pass the import's --store, with its credentials"
     );
     let cancel = async {
         let store = Store::connect(options, Tuning::default())?;
         check_not_copy(&store).await?;
-        let tenants = undo_cutover(&store, cutover_ids).await?;
-        anyhow::Ok((tenants, is_store_in_use(&store).await?))
+        let find_token = |id: &u64| has_cutover_record(&store, *id);
+        let has_tokens = try_join_all(imports.token_ids.iter().map(find_token)).await?;
+        let is_follower_store = match has_tokens.last() {
+            Some(has_token) => *has_token,
+            None => is_store_in_use(&store).await?,
+        };
+        if !is_follower_store {
+            return Ok(None);
+        }
+        anyhow::Ok(Some(FollowerCancellation {
+            tenants: undo_cutover(&store, &imports.cutover_ids).await?,
+            has_all_tokens: !has_tokens.contains(&false),
+        }))
     };
     let result = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel).await;
-    let (tenants, is_in_use) = (result.with_context(|| format!("{location} has not answered")))
+    (result.with_context(|| format!("{location} has not answered")))
         .flatten()
         .with_context(|| {
             format!("`import --follow` may yet create a tenant; {STORE_FAILURE_REMEDY}")
-        })?;
-    ensure!(
-        is_in_use,
-        "no server or import has used {location}; pass the import's --store, or --force if no import has run"
-    );
-    Ok(tenants)
+        })?
+        .with_context(|| {
+            format!("the `import --follow` of this cutover has not used {location}; pass that import's --store")
+        })
 }
 
-/// Ensures that none of `imports` creates a tenant from now on, and fails if one has.
-async fn cancel_imports(imports: &PendingImports, options: &StoreOptions) -> Result<()> {
-    let mut tenants = Vec::new();
+fn is_incomplete_record(error: &Error) -> bool {
+    let cause = error.downcast_ref();
+    matches!(
+        cause,
+        Some(StorageError::Copy(CopyError::IncompleteCutoverRecord(_)))
+    )
+}
+
+/// Ensures that none of `imports` creates a tenant from now on, and fails if one has. A failure after
+/// which no import can report its tenant as created goes to `override_error`, which `--force` decides.
+async fn cancel_imports(
+    imports: &PendingImports,
+    options: &StoreOptions,
+    override_error: impl Fn(Error) -> Result<()>,
+) -> Result<()> {
     for text in &imports.activations {
         let activation: Activation = serde_json::from_str(text)?;
-        let has_tenant = activation.cancel_for_undo(options).await.with_context(|| {
-            let tenant = &activation.tenant;
-            format!(
-                "an import has created or may yet create tenant {tenant}; {STORE_FAILURE_REMEDY}"
-            )
-        })?;
-        tenants.extend(has_tenant.then_some(activation.tenant));
+        let tenant = &activation.tenant;
+        match activation.cancel_for_undo(options).await {
+            Ok(has_tenant) => check_no_tenant(has_tenant.then_some(tenant))?,
+            Err(error) => override_error(error.context(format!(
+                "an import has created or may yet create tenant {tenant}; {STORE_FAILURE_REMEDY}, {FORCE_REMEDY}"
+            )))?,
+        }
     }
-    tenants.extend(cancel_followers(&imports.cutover_ids, options).await?);
-    if let Some(tenant) = tenants.first() {
-        bail!(
-            "an import has created tenant {tenant}; point the application at it, or delete it and repeat this"
-        );
+    if !imports.cutover_ids.is_empty() {
+        match cancel_followers(imports, options).await {
+            Ok(cancellation) => {
+                check_no_tenant(cancellation.tenants.first())?;
+                if !cancellation.has_all_tokens {
+                    override_error(anyhow!(
+                        "the import of an earlier cutover has used another store; stop it, delete its \
+                         tenant if that exists, and pass --force"
+                    ))?;
+                }
+            }
+            Err(error) if imports.token_ids.is_empty() || is_incomplete_record(&error) => {
+                override_error(anyhow!("{error:#}; {FORCE_REMEDY}"))?
+            }
+            // Nothing else reaches a running follower.
+            Err(error) => return Err(error),
+        }
     }
-    ensure!(
-        !imports.has_earlier_release_fence,
-        "an earlier release has cut it over, and has not recorded the tenant; stop that import, \
-         delete the tenant if it exists, and pass --force"
-    );
+    if imports.has_earlier_release_fence {
+        override_error(anyhow!(
+            "an earlier release has cut it over, and has not recorded the tenant; stop that import, \
+             delete the tenant if it exists, and pass --force"
+        ))?;
+    }
     Ok(())
 }
 
@@ -95,12 +148,13 @@ pub async fn undo_cutovers(
                 fence::read_pending_imports(&connection)
             })
             .with_context(|| format!("cannot use {}", path.display()))?;
-        match cancel_imports(&imports, options).await {
-            Err(error) if is_forced => {
-                tracing::warn!(path = %path.display(), "--force overrides an error: {error:#}")
-            }
-            result => result.with_context(|| format!("{} still refuses writes", path.display()))?,
-        }
+        let override_error = |error: Error| {
+            ensure!(is_forced, error);
+            tracing::warn!(path = %path.display(), "--force overrides an error: {error:#}");
+            Ok(())
+        };
+        (cancel_imports(&imports, options, override_error).await)
+            .with_context(|| format!("{} still refuses writes", path.display()))?;
         anyhow::Ok(imports)
     };
     let cancellations = stream::iter(paths).map(cancel);

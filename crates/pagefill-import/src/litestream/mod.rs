@@ -3,6 +3,8 @@
 mod chain;
 mod follower;
 pub mod ltx;
+mod reader;
 pub mod replica;
 
 pub use follower::Follower;
+pub use reader::ReplicaReader;

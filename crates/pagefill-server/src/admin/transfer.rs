@@ -16,7 +16,7 @@ use bytesize::ByteSize;
 use futures::stream;
 use pagefill_cluster::Node;
 use pagefill_format::{TenantName, Txid};
-use pagefill_import::{CheckOptions, FullTextPolicy, UploadError, check_upload};
+use pagefill_import::{CheckOptions, CheckPolicy, FullTextPolicy, UploadError, check_upload};
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
 use pagefill_storage::{RestoreTarget, run_blocking};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,9 @@ struct UploadParameters {
     /// Accepts full-text indexes that have no content or differ from it.
     #[serde(skip_serializing)]
     accept_unverified_fts: Option<bool>,
+    /// Accepts a schema with a function or a decimal number that the servers may evaluate differently.
+    #[serde(skip_serializing)]
+    accept_server_semantics: Option<bool>,
 }
 
 fn report_file_error(error: impl std::fmt::Display) -> ApiError {
@@ -157,9 +160,12 @@ async fn upload_database(
     transfers.authorize(&headers)?;
     let options = CheckOptions {
         max_value_size: transfers.max_value_size,
-        full_text_policy: FullTextPolicy {
-            rebuilds_stale: query.rebuild_fts.unwrap_or(false),
-            accepts_unverified: query.accept_unverified_fts.unwrap_or(false),
+        policy: CheckPolicy {
+            full_text: FullTextPolicy {
+                rebuilds_stale: query.rebuild_fts.unwrap_or(false),
+                accepts_unverified: query.accept_unverified_fts.unwrap_or(false),
+            },
+            accepts_server_semantics: query.accept_server_semantics.unwrap_or(false),
         },
     };
     let (checked_file, disconnection) = (file.clone(), CancellationToken::new());

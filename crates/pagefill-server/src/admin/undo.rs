@@ -47,7 +47,7 @@ pub(super) fn resolve_target(
         ApiError::invalid_request(format!("invalid timestamp {text:?}: {error}"))
     })?;
     Ok(Some(RestoreTarget::Timestamp(
-        time.resolve(node.get_unix_time_ms()),
+        time.resolve_restore_time(node.get_unix_time_ms()),
     )))
 }
 

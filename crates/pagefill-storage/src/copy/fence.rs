@@ -2,12 +2,12 @@
 //!
 //! A writer checks its claim between each read of a manifest and its compare-and-swap. So whoever has
 //! taken the claim away, and then changes a manifest, has fenced every earlier writer of that name.
+//! A server does so in `TenantBucket::read_settled_manifest`.
 
 use pagefill_format::Manifest;
-use pagefill_store::Priority;
 
-use super::{BucketCopy, lineage::is_copied_floor};
-use crate::{Log, StorageError, TenantBucket};
+use super::BucketCopy;
+use crate::{StorageError, TenantBucket};
 
 impl BucketCopy {
     /// Every change of a manifest in the copy passes through here. `change` is that of
@@ -22,19 +22,5 @@ impl BucketCopy {
             change(&mut manifest).map(|()| manifest)
         };
         (bucket.replace_manifest_if(|| self.check_claim(), change)).await
-    }
-}
-
-impl Log {
-    /// Like `open_settled`, for a server that may append. If `copy` wrote the manifest, this writes it again.
-    pub async fn open_for_serving(
-        bucket: TenantBucket,
-        priority: Priority,
-    ) -> Result<Self, StorageError> {
-        let log = Self::open_settled(bucket, priority).await?;
-        if is_copied_floor(&log.lock_head().manifest.state) {
-            log.update_manifest(None, |_| Ok(())).await?;
-        }
-        Ok(log)
     }
 }

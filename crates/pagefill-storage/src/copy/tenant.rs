@@ -70,7 +70,7 @@ async fn build_tombstone(source: &TenantBucket) -> Result<Option<Manifest>, Stor
         if !state.is_deleted || current.revision != manifest.revision {
             return Ok(None);
         }
-        apply_deletion(&mut manifest, &state, source.store.get_unix_time_ms());
+        apply_deletion(&mut manifest, &state, &source.store);
     }
     build_manifest(&manifest, &manifest.state).map(Some)
 }
@@ -206,8 +206,10 @@ impl BucketCopy {
             restore_points: timeline.restore_points,
             ..manifest
         };
-        manifest.state.timestamp_ms =
-            correct_timestamp(timeline.timestamp_ms, self.source.get_unix_time_ms());
+        manifest.state.timestamp_ms = correct_timestamp(
+            timeline.timestamp_ms,
+            self.source.get_time_bounds().latest_ms,
+        );
         let discontinuity = Discontinuity {
             source_txid: timeline.txid,
             previous_end: timeline.end,

@@ -106,7 +106,7 @@ impl Log {
         let (store, deadline) = (&self.bucket.store, Instant::now() + SHIPPING_TIMEOUT);
         let notice = Notice::Shipping {
             tenant: self.bucket.tenant.clone(),
-            expires_at_ms: store.get_unix_time_ms() + SHIPPING_EXPIRY.as_millis() as u64,
+            expires_at_ms: store.get_time_bounds().latest_ms + SHIPPING_EXPIRY.as_millis() as u64,
             nonce: fastrand::u64(..),
         };
         let key = notice.format_key(incarnation);

@@ -103,7 +103,7 @@ impl Log {
         })
     }
 
-    /// Like `open_for_serving`, and applies the tail of `copy`.
+    /// Like `open_settled`, and applies the tail of `copy`.
     pub async fn open_from_copy(
         bucket: TenantBucket,
         copy: LogCopy,
@@ -117,7 +117,7 @@ impl Log {
         };
         let log = Arc::new(match stored.filter(is_ordinary) {
             Some(stored) => Self::load(&bucket, stored, read_at, copy.trailers, priority).await?,
-            None => Self::open_for_serving(bucket, priority).await?,
+            None => Self::open_settled(bucket, priority).await?,
         });
         run_blocking(move || log.apply_encoded_records(copy.records).map(|()| log)).await
     }

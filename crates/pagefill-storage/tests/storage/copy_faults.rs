@@ -8,7 +8,8 @@ use pagefill_format::{
 };
 use pagefill_storage::{
     BucketCopy, CompactionGoal, Log, RestoreTarget::Latest, StorageError, TenantBucket, end_copy,
-    purge_deleted_tenants, raise_retention, read_cluster_settings, set_retention,
+    list_restore_points, purge_deleted_tenants, raise_retention, read_cluster_settings,
+    set_retention,
 };
 use pagefill_store::Store;
 use tokio::time::{sleep, timeout};
@@ -243,14 +244,25 @@ async fn late_round_never_changes_the_tenants_of_a_recovered_cluster() {
 
 #[tokio::test(start_paused = true)]
 async fn server_that_opens_a_copied_tenant_fences_a_delayed_write_of_its_manifest() {
-    let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
-    run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
-    let bucket = TenantBucket::new(&destination, &parse_name("app"));
-    let (_, version) = bucket.read_active_manifest(PRIORITY).await.unwrap();
-    let key = bucket.format_key("manifest");
-    Log::open_for_serving(bucket, PRIORITY).await.unwrap();
-    let delayed_write = destination.replace(&key, "later".into(), Some(&version), PRIORITY);
-    assert_eq!(delayed_write.await.unwrap(), None);
+    for operation in ["open", "list restore points", "fork"] {
+        let (app, destination) = (Owner::create(DAY).await, Store::new_in_memory());
+        run_round(&claim_copy(&app.store, &destination).await.unwrap()).await;
+        let bucket = TenantBucket::new(&destination, &parse_name("app"));
+        let (_, version) = bucket.read_active_manifest(PRIORITY).await.unwrap();
+        let key = bucket.format_key("manifest");
+        match operation {
+            "open" => drop(Log::open_settled(bucket, PRIORITY).await.unwrap()),
+            "fork" => drop(
+                app.read_from(&destination)
+                    .fork("fork", Latest)
+                    .await
+                    .unwrap(),
+            ),
+            _ => drop(list_restore_points(&bucket, Latest, 1).await.unwrap()),
+        }
+        let delayed_write = destination.replace(&key, "later".into(), Some(&version), PRIORITY);
+        assert_eq!(delayed_write.await.unwrap(), None, "{operation}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,8 +9,8 @@ use pagefill_format::{SEGMENT_BYTES, Txid};
 use pagefill_scratch::VerifiedFile;
 use pagefill_storage::{
     ChangedFile, CompactionGoal, IncrementalImport, LayerStack, RestoreTarget, StorageError,
-    TenantBucket, create_empty_tenant, import_database, import_temporary_database,
-    restore_database, undelete_tenant, undo_activation,
+    TenantBucket, create_empty_tenant, import_database, import_temporary_file, restore_database,
+    undelete_tenant, undo_activation,
 };
 use pagefill_store::{Priority, Store, Tuning};
 
@@ -37,8 +37,15 @@ async fn temporary_file_with_a_zeroed_page_is_not_uploaded() {
         .write_all_at(&[0; 4096], 5 * 4096))
     .unwrap();
     let tenant = parse_name("app");
-    let result = import_temporary_database(&store, &tenant, file.into(), &|_, _| {}).await;
-    assert!(result.unwrap_err().to_string().contains("lost or damaged"));
+    let result =
+        import_temporary_file(&store, &tenant, file.into(), Default::default(), &|_, _| {}).await;
+    assert!(
+        result
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("lost or damaged")
+    );
     assert!(open_log(&store, "app").await.is_err());
 }
 

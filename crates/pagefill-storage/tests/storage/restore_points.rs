@@ -8,12 +8,12 @@ use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
-use pagefill_format::Txid;
+use pagefill_format::{LogRecord, MERGE_INTERVAL_MS, Txid};
 use pagefill_storage::{
     CompactionGoal, PinBatches, RestoreTarget, TenantBucket, fork_tenant,
     fork_tenant_with_settings, list_registered_tenants,
 };
-use pagefill_store::{Priority, Store, Tuning};
+use pagefill_store::{Priority, Store, StoreClock, Tuning};
 
 use crate::support::*;
 
@@ -192,6 +192,60 @@ async fn restore_point_from_a_fast_clock_expires() {
     tokio::time::sleep(2 * DAY).await;
     owner.collect_garbage().await;
     assert_eq!(owner.list_keys("layers/").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_among_merged_entries_is_refused_unless_it_is_exact() {
+    let mut owner = Owner::create(DAY).await;
+    let start_ms = (owner.store.get_unix_time_ms() + 1).next_multiple_of(MERGE_INTERVAL_MS);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (position, LogRecord::Commit(mut commit)) = owner.prepare_small_record().await else {
+        panic!("expected a commit");
+    };
+    (commit.timestamp_ms, commit.entry_count) = (start_ms + 200, 100);
+    assert!(
+        owner
+            .append_record((position, LogRecord::Commit(commit)))
+            .await
+    );
+    for (offset_ms, expected) in [(0, 1), (200, 2)] {
+        let (txid, _) = owner
+            .restore(at_unix_ms(start_ms + offset_ms))
+            .await
+            .unwrap();
+        assert_eq!(txid, Txid::new(expected));
+    }
+    let expected = ["multiples of 250 ms", "txid 1 at", "txid 2 at"];
+    assert_refused(&owner, at_unix_ms(start_ms + 100), &expected).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_date_of_the_store_expires_nothing() {
+    for offset_ms in [2, -2].map(|day_count| day_count * DAY.as_millis() as i64) {
+        let clock = Arc::new(StoreClock::default());
+        let backend = Arc::new(InMemory::new());
+        let store = Store::from_object_store_with_clock(backend, clock.clone(), Tuning::default());
+        let true_time_ms = store.get_unix_time_ms();
+        let set_offset = |offset_ms| {
+            let date_ms = true_time_ms.saturating_add_signed(offset_ms);
+            (0..8).for_each(|_| clock.record_date(date_ms, tokio::time::Instant::now()));
+        };
+        let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), DAY).await;
+        owner.timestamp_ms = true_time_ms;
+        owner.commit_small_writes(2).await;
+        set_offset(offset_ms);
+        owner.rewrite_backup().await;
+        set_offset(0);
+        owner.collect_garbage().await;
+        owner.check_every_state().await;
+
+        set_offset(offset_ms);
+        owner.delete().await;
+        sweep_all(&store).await;
+        set_offset(0);
+        sweep_all(&store).await;
+        owner.undelete().await.unwrap().check_backup().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

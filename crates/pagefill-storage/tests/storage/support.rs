@@ -273,7 +273,7 @@ impl Owner {
     ) -> Self {
         set_retention(store, retention).await.unwrap();
         let bucket = TenantBucket::new(store, &parse_name(name));
-        Log::open_for_serving(bucket, PRIORITY).await.unwrap();
+        Log::open_settled(bucket, PRIORITY).await.unwrap();
         let log = Arc::new(open_log(store, name).await.unwrap());
         assert!(
             log.seal(log.get_position().epoch, generate_seal(), 3)

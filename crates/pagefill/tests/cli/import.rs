@@ -179,9 +179,10 @@ async fn database_in_use_is_imported_at_one_transaction() {
                 format!("{tenant}-{attempt}"),
                 progress.0.load(Ordering::SeqCst),
             );
-            expect_success(
-                fixture.build_store_command("import", &[&[&*name, tenant], flags].concat()),
-            )
+            expect_success(fixture.build_store_command(
+                "import",
+                &[&[&*name, tenant, "--accept-missing-commits"], flags].concat(),
+            ))
             .await;
             expect_success(fixture.build_store_command("restore", &[&name, &name])).await;
             let (row_count, lowest_value, highest_value) =
@@ -438,6 +439,10 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
     let cases = [
         ("CREATE VIEW w AS SELECT rowid, a FROM v", Some("view w")),
         (
+            "CREATE VIEW w AS SELECT oid FROM t JOIN (t AS u JOIN t AS x)",
+            Some("view w"),
+        ),
+        (
             "CREATE VIEW w AS SELECT s.OID FROM (SELECT a FROM t) AS s",
             Some("view w"),
         ),
@@ -676,7 +681,10 @@ async fn schema_with_the_functions_of_servers_is_imported_and_enforced() {
         CREATE INDEX by_hash ON t (md5(a)); INSERT INTO t (a) VALUES ('xy')";
     connection.execute_batch(schema).unwrap();
     drop(connection);
-    expect_success(fixture.build_store_command("import", &["app", "app.db"])).await;
+    let import = fixture.build_store_command("import", &["app", "app.db"]);
+    expect_failure(import, "the servers' function `reverse`").await;
+    let arguments = ["app", "app.db", "--accept-server-semantics"];
+    expect_success(fixture.build_store_command("import", &arguments)).await;
     let cluster = fixture.start_cluster(1, &[]).await;
     let client =
         pagefill_testkit::HranaClient::new(&cluster.servers[0].url(), crate::fixture::TIMEOUT);

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use pagefill_import::{CutoverToken, FullTextPolicy};
 use pagefill_s3sim::{Fault, FaultKind};
 use pagefill_storage::{Log, StorageError, TenantBucket};
 use pagefill_store::{Priority, Store, StoreOptions};
@@ -22,7 +21,8 @@ use crate::replica_writer::ReplicaWriter;
 use crate::temporary_files::zero_open_files;
 
 const INCREMENT: &str = "UPDATE items SET value = value + 1";
-const IMPORT: [&str; 2] = ["acme", "replica"];
+const ACCEPT_MISSING: &str = "--accept-missing-commits";
+const IMPORT: [&str; 3] = ["acme", "replica", ACCEPT_MISSING];
 const DIRECT_IMPORT: [&str; 3] = ["acme", "source.db", "--cutover"];
 /// It has the token that a follower of the fixture has printed last.
 const TOKEN_FILE_NAME: &str = ".token";
@@ -81,10 +81,10 @@ impl FollowProcess {
     }
 }
 
-/// It passes the token of the last follower, or else one that no follower has.
+/// It passes the token of the last follower, or else one of `0059abb1`, whose followers register none.
 fn build_cutover(fixture: &Fixture, source_name: &str) -> std::process::Command {
     let token = fs::read_to_string(fixture.get_path(TOKEN_FILE_NAME))
-        .unwrap_or_else(|_| CutoverToken::generate(FullTextPolicy::default()).to_string());
+        .unwrap_or_else(|_| "0000000000000000b28a".to_owned());
     let path = fixture.get_path(source_name);
     build_command(&["cutover", "--token", &token, path.to_str().unwrap()])
 }
@@ -127,7 +127,11 @@ async fn overlapping_levels_with_a_truncation_are_imported_byte_for_byte() {
     writer.write_file(9, 1, 2);
     writer.write_file(1, 2, 4);
     writer.commit("DELETE FROM items WHERE id > 150");
-    let restored_path = fixture.round_trip("acme", "replica/").await;
+    let unconfirmed_import = fixture.build_store_command("import", &["acme", "replica/"]);
+    expect_failure(unconfirmed_import, ACCEPT_MISSING).await;
+    expect_success(fixture.build_store_command("import", &["acme", "replica/", ACCEPT_MISSING]))
+        .await;
+    let restored_path = restore_tenant(&fixture, "acme").await;
     assert!(fs::read(restored_path).unwrap() == writer.get_database());
 }
 
@@ -404,7 +408,7 @@ async fn cutover_refuses_writes_until_it_is_undone() {
     .await;
     let undo_without_store = build_command(&["cutover", "--undo", &path]);
     expect_failure(undo_without_store, "pass the import's --store").await;
-    expect_failure(build_undo(&fixture, &[]), "no server or import has used").await;
+    expect_failure(build_undo(&fixture, &[]), "has not used s3://test").await;
     (fixture.store).set_faults(vec![Fault::new(FaultKind::AccessDenied)]);
     expect_failure(build_undo(&fixture, &[]), "may yet create a tenant").await;
     assert!(
@@ -467,8 +471,12 @@ async fn restarted_follower_ignores_a_cutover_that_was_undone_without_a_record()
         follower.child.kill().await.unwrap();
         expect_success(build_cutover(&fixture, "source.db")).await;
         let fence_txid = writer.record_state("");
-        let path = fixture.get_path("source.db").display().to_string();
-        expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
+        expect_success(build_undo(&fixture, &[])).await;
+        // A forced undo of `0059abb1` leaves no record.
+        let store = connect_bucket(&fixture).store;
+        let records = store.list("cutovers", Priority::Commit).await.unwrap();
+        let keys = Vec::from_iter(records.into_iter().map(|record| record.key));
+        store.delete(&keys, Priority::Commit).await.unwrap();
         let undo_txid = writer.record_state(INCREMENT);
         if !is_replica_late {
             writer.write_file(0, fence_txid, fence_txid);
@@ -549,7 +557,8 @@ async fn imports_reject_each_undone_cutover_although_it_has_the_token() {
         writer.write_file(0, txid, txid);
         (follower.wait_for_output("ignoring a cutover that has been undone")).await;
     }
-    let import_as_other = fixture.build_store_command("import", &["other", "replica"]);
+    let import_as_other =
+        fixture.build_store_command("import", &["other", "replica", ACCEPT_MISSING]);
     expect_failure(import_as_other, "ends in a cutover that has been undone").await;
     writer.write_file(0, undo_txid, undo_txid);
     run_cutover(&fixture, "source.db", &mut writer).await;
@@ -573,7 +582,9 @@ async fn import_does_not_resume_from_another_replica_with_the_same_headers() {
     }
     let (mut follower, _) = FollowProcess::start(&fixture).await;
     follower.child.kill().await.unwrap();
-    let restored_path = fixture.round_trip("acme", "intended").await;
+    let arguments = ["acme", "intended", ACCEPT_MISSING];
+    expect_success(fixture.build_store_command("import", &arguments)).await;
+    let restored_path = restore_tenant(&fixture, "acme").await;
     assert_eq!(summarize_items(&restored_path), (300, 2, 2));
 }
 
@@ -677,7 +688,14 @@ async fn undo_cancels_the_activation_of_a_killed_import() {
     assert_eq!(summarize_items(&restored_path), (10, 1, 1));
 
     // After a forced undo, `--all` does not take the tenant for done.
+    expect_failure(
+        build_undo(&fixture, &["--force"]),
+        "has created tenant acme",
+    )
+    .await;
+    (fixture.store).set_faults(vec![Fault::new(FaultKind::AccessDenied)]);
     expect_success(build_undo(&fixture, &["--force"])).await;
+    fixture.store.set_faults(Vec::new());
     fs::create_dir(fixture.get_path("all")).unwrap();
     std::os::unix::fs::symlink(&path, fixture.get_path("all/acme.db")).unwrap();
     let import_all = fixture.build_store_command("import", &["--all", "all", "--cutover"]);
@@ -753,14 +771,101 @@ async fn second_follower_cancels_the_activation_of_a_killed_one() {
     assert_ne!(read_nonce().await, first_nonce);
     fixture.store.set_faults(Vec::new());
     expect_no_tenant(&fixture).await;
-    // Without a store, the undo cancels nothing itself.
-    let path = fixture.get_path("source.db").display().to_string();
-    expect_success(build_command(&["cutover", "--undo", "--force", &path])).await;
+    expect_success(build_undo(&fixture, &[])).await;
     writer.commit(INCREMENT);
     run_cutover(&fixture, "source.db", &mut writer).await;
     assert!(second.wait_for_exit().await);
     let restored_path = restore_tenant(&fixture, "acme").await;
     assert_eq!(summarize_items(&restored_path), (300, 1, 1));
+}
+
+#[tokio::test]
+async fn undo_of_a_follower_needs_its_store_even_if_forced() {
+    let (fixture, other) = (Fixture::new().await, Fixture::new().await);
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    let path = fixture.get_path("source.db").display().to_string();
+    expect_success(other.build_store_command("import", &["acme", &path])).await;
+    let (mut follower, _) = FollowProcess::start(&fixture).await;
+    follower.child.kill().await.unwrap();
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    let forced_undo = ["--undo", "--force", &path];
+    expect_failure(
+        other.build_store_command("cutover", &forced_undo),
+        "has not used",
+    )
+    .await;
+    (fixture.store).set_faults(vec![Fault::new(FaultKind::AccessDenied)]);
+    expect_failure(build_undo(&fixture, &["--force"]), "may yet create").await;
+    assert!(!accepts_writes(&fixture, "source.db"));
+
+    // The documented way back if that store is lost.
+    let replica = fixture.get_path("replica").display().to_string();
+    let mut follower = FollowProcess::spawn(&other, &["next", &replica, "--follow"]);
+    follower.wait_for_output("Following next").await;
+    follower.child.kill().await.unwrap();
+    expect_success(build_cutover(&other, &path)).await;
+    expect_failure(
+        other.build_store_command("cutover", &["--undo", &path]),
+        "another store",
+    )
+    .await;
+    expect_success(other.build_store_command("cutover", &forced_undo)).await;
+    assert!(accepts_writes(&fixture, "source.db"));
+}
+
+#[tokio::test]
+async fn plain_import_creates_no_tenant_after_a_commit_during_its_upload() {
+    for (journal_mode, flags) in [
+        ("WAL", &[][..]),
+        ("WAL", &["--copy"]),
+        ("DELETE", &["--copy"]),
+    ] {
+        let fixture = Fixture::new().await;
+        let (path, setup) = (
+            fixture.get_path("source.db"),
+            format!("PRAGMA journal_mode = {journal_mode}"),
+        );
+        drop(create_database(&path, &setup, 10));
+        let stall = stall_puts(&fixture, "/layers/");
+        let mut import = FollowProcess::spawn(&fixture, &[&["acme", "source.db"], flags].concat());
+        stall.await;
+        assert!(accepts_writes(&fixture, "source.db"));
+        fixture.store.set_faults(Vec::new());
+        import
+            .wait_for_output("has changed during the import")
+            .await;
+        assert!(!import.wait_for_exit().await);
+        expect_no_tenant(&fixture).await;
+    }
+}
+
+#[tokio::test]
+async fn import_of_all_sources_skips_only_the_tenants_of_their_cutovers() {
+    for (source, method) in [("replica", "--follow"), ("source.db", "--cutover")] {
+        let fixture = Fixture::new().await;
+        let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+        let rehearsal = ["rehearsed", "replica", ACCEPT_MISSING];
+        expect_success(fixture.build_store_command("import", &rehearsal)).await;
+        let (follower, _) = FollowProcess::start(&fixture).await;
+        run_cutover(&fixture, "source.db", &mut writer).await;
+        assert!(follower.wait_for_exit().await);
+        fs::create_dir(fixture.get_path("all")).unwrap();
+        let add_source =
+            |name| std::os::unix::fs::symlink(fixture.get_path(source), fixture.get_path(name));
+        let build_import =
+            || fixture.build_store_command("import", &["--all", "all", method, "--json"]);
+        add_source("all/acme").unwrap();
+        assert_eq!(
+            expect_json(build_import()).await["skipped_tenants"],
+            json!(["acme"])
+        );
+        add_source("all/rehearsed").unwrap();
+        expect_failure(
+            build_import(),
+            "tenant rehearsed: it already exists, and was not",
+        )
+        .await;
+    }
 }
 
 fn accepts_writes(fixture: &Fixture, file_name: &str) -> bool {
@@ -776,7 +881,10 @@ async fn undo_of_several_files_removes_each_fence_whose_import_it_has_cancelled(
         let mut writer = ReplicaWriter::new(&fixture, name, &replica_name);
         run_cutover(&fixture, name, &mut writer).await;
         if tenant != "b" {
-            expect_success(fixture.build_store_command("import", &[tenant, &replica_name])).await;
+            expect_success(
+                fixture.build_store_command("import", &[tenant, &replica_name, ACCEPT_MISSING]),
+            )
+            .await;
         }
     }
     let mut undo = Command::from(build_undo(&fixture, &["b.db", "c.db"]));
@@ -826,6 +934,8 @@ async fn undo_refuses_the_fence_of_an_earlier_release_without_force() {
             expect_success(fixture.build_store_command("import", &arguments)).await;
             let restored_path = restore_tenant(&fixture, "other").await;
             assert_eq!(count_fence_objects(&restored_path), 0);
+            let cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+            (cluster.servers[0].admin().delete_tenant("other").await).unwrap();
         }
         expect_success(build_undo(&fixture, &["--force"])).await;
         assert!(accepts_writes(&fixture, "source.db"));
@@ -991,7 +1101,7 @@ async fn directory_marker_does_not_fail_the_listing_of_replicas() {
         let response = request.body(body).send().await;
         response.unwrap().error_for_status().unwrap();
     }
-    let arguments = ["--all", "s3://replicas/prod", "--json"];
+    let arguments = ["--all", "s3://replicas/prod", "--json", ACCEPT_MISSING];
     let report = expect_json(fixture.build_store_command("import", &arguments)).await;
     assert_eq!(report["imported_count"], 2);
 }
@@ -999,7 +1109,8 @@ async fn directory_marker_does_not_fail_the_listing_of_replicas() {
 #[tokio::test]
 async fn import_of_a_directory_reports_failures_and_resumes() {
     let fixture = Fixture::new().await;
-    let build_import = || fixture.build_store_command("import", &["--all", "all", "--json"]);
+    let build_import =
+        || fixture.build_store_command("import", &["--all", "all", "--json", ACCEPT_MISSING]);
     fs::create_dir(fixture.get_path("all")).unwrap();
     expect_failure(build_import(), "no SQLite files or replicas").await;
     let _open_database = create_database(
@@ -1030,6 +1141,8 @@ async fn import_of_a_directory_reports_failures_and_resumes() {
             row_count
         );
     }
+    assert!(accepts_writes(&fixture, "all/b"));
+    expect_failure(build_import(), "tenant b: it already exists, and differs").await;
 }
 
 /// Creates a replicated WAL-mode `source.db` with 8 reserved bytes, which are `trailer` in page 1.
@@ -1101,7 +1214,7 @@ async fn each_import_method_refuses_a_row_above_max_value_size() {
     let sources: [&[&str]; 4] = [
         &["file", "source.db"],
         &["copied", "source.db", "--copy"],
-        &["replicated", "replica"],
+        &["replicated", "replica", ACCEPT_MISSING],
         &DIRECT_IMPORT,
     ];
     for arguments in sources {
@@ -1136,7 +1249,9 @@ async fn import_of_all_sources_fails_for_a_replica_of_litestream_0_3() {
             let response = request.body(bytes.clone()).send().await;
             response.unwrap().error_for_status().unwrap();
         }
-        let build_import = || fixture.build_store_command("import", &["--all", location, "--json"]);
+        let build_import = || {
+            fixture.build_store_command("import", &["--all", location, "--json", ACCEPT_MISSING])
+        };
         expect_failure(
             build_import(),
             "tenant legacy: it is a replica of Litestream 0.3",
@@ -1144,8 +1259,9 @@ async fn import_of_all_sources_fails_for_a_replica_of_litestream_0_3() {
         .await;
         expect_failure(build_import(), "warning: archive is ").await;
         expect_success(fixture.build_store_command("import", &["legacy", "source.db"])).await;
-        let report = expect_json(build_import()).await;
-        assert_eq!(report["skipped_tenants"], json!(["legacy", "upgraded"]));
+        for expected in ["Skipped upgraded", "tenant legacy: it is a replica"] {
+            expect_failure(build_import(), expected).await;
+        }
     }
 }
 
@@ -1154,7 +1270,10 @@ async fn recovered_cluster_has_the_claim_and_the_undo_of_a_cutover() {
     for is_undone in [true, false] {
         let mut fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-        expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
+        expect_success(
+            fixture.build_store_command("import", &["other", "replica", ACCEPT_MISSING]),
+        )
+        .await;
         run_cutover(&fixture, "source.db", &mut writer).await;
         expect_success(match is_undone {
             true => build_undo(&fixture, &[]),
@@ -1216,7 +1335,8 @@ async fn is_tenant_copied(fixture: &Fixture, tenant: &str) -> bool {
 async fn claim_that_is_made_during_a_round_is_copied_before_its_tenant() {
     let fixture = Fixture::new().await;
     let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-    expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
+    expect_success(fixture.build_store_command("import", &["other", "replica", ACCEPT_MISSING]))
+        .await;
     let (follower, _) = FollowProcess::start(&fixture).await;
     let stall = Fault::new(FaultKind::Stall).with_client("copier");
     (fixture.store).set_faults(vec![stall.with_key_contains("acme")]);
@@ -1246,7 +1366,10 @@ async fn failed_merge_of_a_cutover_record_never_allows_the_undo_of_a_copied_tena
     ] {
         let mut fixture = Fixture::new().await;
         let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
-        expect_success(fixture.build_store_command("import", &["other", "replica"])).await;
+        expect_success(
+            fixture.build_store_command("import", &["other", "replica", ACCEPT_MISSING]),
+        )
+        .await;
         run_cutover(&fixture, "source.db", &mut writer).await;
         expect_success(fixture.build_store_command("import", &IMPORT)).await;
         if let Some(method) = denied_method {
@@ -1269,7 +1392,7 @@ async fn failed_merge_of_a_cutover_record_never_allows_the_undo_of_a_copied_tena
         }
         fixture.location.bucket = "copy".to_owned();
         let _cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
-        let import = fixture.build_store_command("import", &["second", "replica"]);
+        let import = fixture.build_store_command("import", &["second", "replica", ACCEPT_MISSING]);
         if denied_method.is_some() {
             expect_success(import).await;
             expect_failure(build_undo(&fixture, &[]), "has created tenant acme").await;
@@ -1394,7 +1517,7 @@ async fn failed_output_does_not_prevent_the_undo_of_later_files() {
 const IMPORT_METHODS: [&[&str]; 4] = [
     &["file", "source.db"],
     &["copied", "source.db", "--copy"],
-    &["replicated", "replica"],
+    &["replicated", "replica", ACCEPT_MISSING],
     &DIRECT_IMPORT,
 ];
 
@@ -1419,7 +1542,8 @@ async fn import_with_late_change(
         (source.execute_batch(&format!("{late_change}; COMMIT"))).unwrap();
         return import;
     }
-    let mut follower = FollowProcess::spawn(fixture, &[&IMPORT, flags, &["--follow"]].concat());
+    let mut follower =
+        FollowProcess::spawn(fixture, &[&["acme", "replica", "--follow"], flags].concat());
     follower.wait_for_output("Following acme").await;
     writer.commit(late_change);
     run_cutover(fixture, "source.db", &mut writer).await;

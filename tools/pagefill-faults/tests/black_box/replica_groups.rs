@@ -86,6 +86,14 @@ async fn restore_old_log(scenario: &Scenario, index: usize) -> Result<()> {
     )
 }
 
+/// One log decides only with an operator's consent.
+async fn accept_last_log(scenario: &Scenario) -> Result<()> {
+    wait_until("accept-data-loss succeeds", TIMEOUT, || async {
+        Ok(scenario.run_actions(&["accept-data-loss"]).await.ok())
+    })
+    .await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn any_one_disk_keeps_the_replicated_commits() -> Result<()> {
     let mut scenario = start_scenario(3, "replicated").await?;
@@ -107,6 +115,7 @@ async fn any_one_disk_keeps_the_replicated_commits() -> Result<()> {
         scenario.set_store_faults(&[]).await?;
         scenario.deployment.start_stopped_servers().await?;
         scenario.entry_index = outdated;
+        accept_last_log(&scenario).await?;
         scenario
             .wait_for_answer(SELECT)
             .await
@@ -129,6 +138,7 @@ async fn disk_that_returns_after_a_start_without_it_keeps_the_replicated_commits
     scenario.deployment.kill_server(members[2]).await?;
     restore_old_log(&scenario, members[2]).await?;
     scenario.deployment.start_stopped_servers().await?;
+    accept_last_log(&scenario).await?;
     scenario.wait_for_answer(SELECT).await?;
     scenario.finish().await
 }

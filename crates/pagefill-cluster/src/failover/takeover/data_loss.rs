@@ -37,8 +37,8 @@ impl Replica {
         ErrorKind::Unavailable.with_message(format!(
             "tenant {tenant} is replicated, and its commits after txid {} may exist only on the disks of \
              servers {}, too few of which answer with an intact write-ahead log; start them or restore \
-             the network to them; if the others are gone for good, `pagefill accept-data-loss {tenant}` \
-             opens the tenant with the longest log that is left",
+             the network to them; if the other logs are lost permanently, `pagefill accept-data-loss {tenant}` \
+             opens the tenant with the log that is left, which loses nothing unless that is an old copy",
             route.txid,
             node_ids.join(", ")
         ))

@@ -80,6 +80,10 @@ impl Cluster {
     pub async fn start_server(&mut self, index: usize, wal_directory: Option<&Path>) {
         let data_directory = tempfile::tempdir_in(self.directory.path()).unwrap().keep();
         wal_directory.inspect(|source| copy_files(source, &data_directory.join("wal")));
+        self.start_server_in(index, data_directory).await;
+    }
+
+    pub async fn start_server_in(&mut self, index: usize, data_directory: PathBuf) {
         let address = format!("{index}-{}", self.network.stores.lock().len());
         let id = index.to_string();
         let start =

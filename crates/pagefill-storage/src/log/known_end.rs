@@ -1,0 +1,48 @@
+//! A proof of how far a log has reached, which stays valid outside the process that has seen it.
+
+use pagefill_format::{Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{Log, LogHead};
+
+/// Every record before `position` has been in the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownEnd {
+    pub position: Position,
+    /// The epoch of a manifest's floor, and its nonce. It identifies the log among those of the
+    /// same tenant name in other buckets.
+    floor_epoch: (Epoch, u64),
+}
+
+impl LogHead {
+    pub(super) fn create_known_end(&self, position: Position) -> KnownEnd {
+        let floor = &self.manifest.state;
+        KnownEnd {
+            position,
+            floor_epoch: (floor.position.epoch, floor.epoch_nonce),
+        }
+    }
+
+    /// Returns `None` if the manifest alone shows how far the log has reached.
+    pub fn get_known_end(&self) -> Option<KnownEnd> {
+        (self.state.position > self.manifest.state.position && !self.state.is_deleted)
+            .then(|| self.create_known_end(self.state.position))
+    }
+}
+
+impl Log {
+    /// Like `record_proof`, unless `end` belongs to another log. The head is at or after the floor
+    /// from which `end` was derived, if its manifest was read after that.
+    pub fn record_known_end(&self, end: KnownEnd) {
+        let is_same_log = {
+            let state = &self.lock_head().state;
+            (state.history.iter())
+                .map(|ended| (ended.seal_position.epoch, ended.mark.epoch_nonce))
+                .chain([(state.position.epoch, state.epoch_nonce)])
+                .any(|epoch| epoch == end.floor_epoch)
+        };
+        if is_same_log {
+            self.record_proof(end.position);
+        }
+    }
+}
