@@ -18,9 +18,9 @@
   (`authentication/key_reload_omits_corrupt_record.py`).
 - **Their fix:** a key counts only if it is the exact encoding of its record, was verified earlier, or a GET finds it. That
   also tells a stray object from a corrupt key. After a corrupt key, known records that the listing lacks are read one by one.
-  If they do not account for it in four listings, whatever needs every member fails. Registration goes on without that record,
-  and so could miss a duplicate node id or a running server of 0.1.0, both expected failures of
-  `object_store/corrupt_listings_hide_conflicting_server.py`. Tests: `registry::tests`. It costs one GET for each
+  If they do not account for it in four listings, whatever needs every member fails. Registration repeats the listing for 15 s and then fails, as it
+  could otherwise miss a duplicate node id or a running server of 0.1.0
+  (`object_store/corrupt_listings_hide_conflicting_server.py`). Tests: `registry::tests`. It costs one GET for each
   new record of `2c31e40`, and one per listing for each stray key with a comma.
 - **Open:** a corrupt key that is out of order or no valid path makes `Store::list` return `Rejected`, and that listing is not
   repeated. A model-run check saw 45 of 232 flips fail a list of tenants with `UNAVAILABLE`; by reading, a server's start fails too.

@@ -73,7 +73,7 @@ impl Registration {
         &self,
         servers: &[&'a NodeIdentity],
     ) -> Result<Vec<&'a NodeIdentity>, StoreError> {
-        let listing = self.registry.read_intact_records().await?;
+        let listing = self.registry.wait_for_records().await?;
         let check_server = async |server: &&'a NodeIdentity| {
             let is_replaced = listing.iter().any(|(_, record)| {
                 record.versions != VersionRange::UNNEGOTIATED
@@ -193,11 +193,11 @@ impl Registration {
             .put(&key, Default::default(), Priority::Commit))
         .await?;
         // The record precedes these reads, so of two conflicting servers at least one sees the other.
-        let mut listing = self.registry.read_intact_records().await?;
+        let mut listing = self.registry.wait_for_records().await?;
         while (listing.iter()).any(|(_, record)| record.versions == VersionRange::UNNEGOTIATED) {
             self.check_version_1_servers(&listing).await?;
             // One may have restarted during the probe, with another record and address.
-            listing = self.registry.read_intact_records().await?;
+            listing = self.registry.wait_for_records().await?;
         }
         self.remove_obsolete_records(&mut listing).await?;
         self.check_cluster_name(&listing).await?;

@@ -14,8 +14,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from harness import BINARY, STORE_URL, BugFound, Case, Cluster, Server, run_case, send_request
 
 CASES = [
-    Case(bug=241, expected_failure=r"the server started beside one with its node id$"),
-    Case(bug=241, flags="--old", expected_failure=r"the server started beside one of 0\.1\.0$"),
+    Case(bug=241),
+    Case(bug=241, flags="--old"),
 ]
 
 

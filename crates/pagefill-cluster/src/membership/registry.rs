@@ -29,6 +29,9 @@ use crate::{
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// An incomplete listing is repeated, as the corruption may have happened in transit.
 const MAX_LISTING_COUNT: usize = 4;
+/// A starting server repeats incomplete listings for this long.
+const COMPLETE_LISTING_TIMEOUT: Duration = Duration::from_secs(15);
+const COMPLETE_LISTING_DELAY: Duration = Duration::from_millis(200);
 /// Further senders share a listing of all records. When a fleet starts, a listing for each pair of
 /// servers exceeds the store's request rate.
 const MAX_SEPARATE_VERIFICATION_COUNT: usize = 3;
@@ -171,7 +174,19 @@ impl Registry {
         completeness.map(|()| listing)
     }
 
-    /// Like `read_records`, but omits an unknown record whose key stays corrupt, so that servers still start and run.
+    /// Like `read_records`, and outlasts a short period of corrupt listings.
+    pub async fn wait_for_records(self: &Arc<Self>) -> Result<Listing, StoreError> {
+        let deadline = Instant::now() + COMPLETE_LISTING_TIMEOUT;
+        loop {
+            let (listing, completeness) = self.refresh_records().await?;
+            if completeness.is_ok() || Instant::now() >= deadline {
+                return completeness.map(|()| listing);
+            }
+            tokio::time::sleep(COMPLETE_LISTING_DELAY).await;
+        }
+    }
+
+    /// Like `read_records`, but omits an unknown record whose key stays corrupt, so that servers keep running.
     pub async fn read_intact_records(self: &Arc<Self>) -> Result<Listing, StoreError> {
         Ok(self.refresh_records().await?.0)
     }
