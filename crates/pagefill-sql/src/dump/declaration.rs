@@ -129,11 +129,17 @@ impl<'a> Declaration<'a> {
     /// Returns the suffixes of the tables in which the module keeps its data, if they exist.
     pub fn list_shadow_suffixes(&self) -> Vec<&'static str> {
         let mut suffixes = match self.module {
-            Module::Fts3 | Module::Fts4 => vec!["segments", "segdir", "docsize", "stat"],
-            Module::Fts5 => vec!["data", "idx", "docsize", "config"],
+            Module::Fts3 | Module::Fts4 => vec!["segments", "segdir", "stat"],
+            Module::Fts5 => vec!["data", "idx", "config"],
             Module::RTree => return vec!["node", "parent", "rowid"],
             Module::Stateless => return Vec::new(),
         };
+        let has_document_sizes = match self.module {
+            Module::Fts4 => self.get_value("matchinfo").is_none(),
+            Module::Fts5 => self.get_value("columnsize") != Some("0"),
+            _ => false,
+        };
+        suffixes.extend(has_document_sizes.then_some("docsize"));
         if !self.is_index_only() || self.get_value("contentless_unindexed") == Some("1") {
             suffixes.push("content");
         }

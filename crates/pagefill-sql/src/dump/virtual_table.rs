@@ -14,6 +14,10 @@ use crate::cursor::SpoolWriter;
 use crate::executor::{RowCounts, catch_allocation_failure};
 use crate::table::quote_name;
 
+/// Returns a row if the table has the definition that FTS3 gives its own.
+const STAT_TABLE_SQL: &str = "SELECT 1 FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE
+    AND sql GLOB 'CREATE TABLE ''*''(id INTEGER PRIMARY KEY, value BLOB)'";
+
 /// Sorting the entries of a larger index by document would take minutes.
 const MAX_SORTED_INDEX_BYTES: i64 = 64 << 20;
 
@@ -49,7 +53,14 @@ impl<'a> VirtualTable<'a> {
         let mut shadow_tables = Vec::new();
         for suffix in declaration.list_shadow_suffixes() {
             let shadow_table = format!("{name}_{suffix}").to_ascii_lowercase();
-            if connection.table_exists(Some("main"), shadow_table.as_str())? {
+            let exists = match (declaration.module, suffix) {
+                // FTS3 creates this one on demand, so an application may have taken its name.
+                (Module::Fts3, "stat") => connection
+                    .prepare(STAT_TABLE_SQL)?
+                    .exists([&shadow_table])?,
+                _ => connection.table_exists(Some("main"), shadow_table.as_str())?,
+            };
+            if exists {
                 shadow_tables.push(shadow_table);
             }
         }

@@ -424,3 +424,25 @@ fn statements_of_a_dump_can_only_change_a_tokenizer() {
         "ok"
     );
 }
+
+#[test]
+fn table_with_the_name_of_an_unused_shadow_table_is_dumped() {
+    for (declaration, table) in [
+        ("fts3(body)", "page_stat"),
+        ("fts3(body)", "page_docsize"),
+        ("fts4(body, matchinfo=fts3)", "page_docsize"),
+        ("fts5(body, columnsize=0)", "page_docsize"),
+    ] {
+        let database = Database::new();
+        let schema = format!(
+            "CREATE TABLE {table} (id INTEGER PRIMARY KEY, value); INSERT INTO {table} VALUES (7, 1200);
+             CREATE VIRTUAL TABLE page USING {declaration}"
+        );
+        database.connect().execute_batch(&schema).unwrap();
+        let dump = read_dump(&mut database.open_session()).unwrap();
+        for loaded in load_dump(&dump) {
+            let rows = query_rows(&loaded.connect(), &format!("SELECT value FROM {table}"));
+            assert_eq!(rows, Ok(vec![vec![1200.into()]]), "{declaration}");
+        }
+    }
+}
