@@ -94,9 +94,7 @@ impl From<StorageError> for RequestError {
             StorageError::DeletedTenantNotFound { .. } => ErrorKind::TenantNotFound,
             StorageError::NoRestorePoint { .. } => ErrorKind::InvalidRequest,
             StorageError::CreationUnknown { .. } => ErrorKind::OutcomeUnknown,
-            StorageError::TenantExists(_) | StorageError::ImportInProgress(_) => {
-                ErrorKind::TenantExists
-            }
+            StorageError::TenantExists(_) => ErrorKind::TenantExists,
             _ => ErrorKind::Unavailable,
         };
         kind.with_message(error)

@@ -20,7 +20,7 @@ pub enum StorageError {
     #[error("tenant {0} already exists")]
     TenantExists(TenantName),
     #[error(
-        "tenant {0} is being imported from a replica; the name is free {timeout} after `import --follow` has stopped",
+        "tenant {0} is being imported from a replica or a file; the name is free {timeout} after that `import` has stopped",
         timeout = humantime::format_duration(crate::IMPORT_RESERVATION_TIMEOUT)
     )]
     ImportInProgress(TenantName),

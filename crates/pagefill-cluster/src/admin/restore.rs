@@ -93,7 +93,7 @@ impl OwnerOperations {
             Err(_)
                 if attempt
                     .retry
-                    .is_some_and(|retry| retry.first_epoch == epoch) =>
+                    .is_some_and(|retry| retry.first_epoch == epoch || retry.attempt_count > 1) =>
             {
                 return Ok(Reply::Interrupted);
             }
