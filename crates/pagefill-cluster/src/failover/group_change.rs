@@ -82,15 +82,26 @@ impl GroupChanges {
         .await;
     }
 
-    /// Returns once no group that this server owns has the draining `peer` in it.
+    /// Returns once no group that this server owns has the draining `peer` in it, and it chooses `peer` for no other.
     pub async fn replace_peer(&self, peer: &NodeIdentity) {
         let list_affected = || {
             let owners = self.replicas.list_owners().into_iter();
             owners.filter(|(replica, _)| replica.get_peers().iter().any(|member| member == peer))
         };
         let replace = async {
-            while list_affected().next().is_some() {
-                // The reply shows that it is draining.
+            // The reply to a ping shows that it is draining.
+            while (self.peers.probe(peer, FAILURE_TIMEOUT).await)
+                .is_some_and(|load| !load.is_draining)
+            {
+                sleep(WAITING_REQUEST_POLL_INTERVAL).await;
+            }
+            // A seal on its way may have been chosen before that.
+            let mut sealing = self.replicas.list_replicas();
+            loop {
+                sealing.retain(|replica| replica.driver.get_status().is_sealing);
+                if sealing.is_empty() && list_affected().next().is_none() {
+                    return;
+                }
                 self.peers.probe(peer, FAILURE_TIMEOUT).await;
                 list_affected().for_each(|(_, owner)| owner.group_check_due.notify_one());
                 sleep(Duration::from_millis(50)).await;

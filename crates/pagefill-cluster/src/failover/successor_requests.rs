@@ -4,7 +4,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{Relaxed, SeqCst},
+    },
     time::Duration,
 };
 
@@ -178,6 +181,11 @@ impl SuccessorRequests {
         loop {
             let epochs = self.list_dependent_epochs(tenants).await?;
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + DRAIN_TIMEOUT);
+            // An epoch may begin during the listing, so one more follows the last write to the log.
+            if epochs.is_empty() && !self.process.is_drained.swap(true, SeqCst) {
+                tenants = BTreeSet::new();
+                continue;
+            }
             if epochs.is_empty() || Instant::now() >= deadline {
                 return Ok(epochs);
             }

@@ -35,6 +35,8 @@ pub(crate) struct Process {
     pub speed_probe: SpeedProbe,
     /// While set, this server acts as a draining one.
     pub is_slow: AtomicBool,
+    /// A drain has succeeded, so the disk may be discarded at any time, and counts for no commit.
+    pub is_drained: AtomicBool,
     pub started_at: Instant,
     pub joined: CancellationToken,
     pub draining: CancellationToken,
@@ -58,6 +60,7 @@ impl Process {
             repair_budget: RepairBudget::default(),
             speed_probe: SpeedProbe::default(),
             is_slow: false.into(),
+            is_drained: false.into(),
             started_at: Instant::now(),
             joined: CancellationToken::new(),
             draining: CancellationToken::new(),

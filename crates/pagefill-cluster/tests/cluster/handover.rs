@@ -240,3 +240,20 @@ async fn cursor_that_has_committed_is_read_to_its_end_before_the_handover() {
     drain.unwrap();
     assert_eq!(cluster.count_rows(witness).await.unwrap(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn tenant_that_opens_just_after_a_drain_does_not_choose_the_drained_server() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_network, nodes) = crate::support::start_cluster(directory.path(), 5).await;
+    sleep(Duration::from_secs(20)).await;
+    nodes[0].servers.drain_node("4").await.unwrap();
+    for index in 0..20 {
+        let tenant = format!("t{index}").parse().unwrap();
+        nodes[0].tenants.create_tenant(&tenant).await.unwrap();
+        let write = crate::support::execute_sql(&nodes[0], &tenant, "CREATE TABLE t (a)");
+        write.await.unwrap();
+        let status = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
+        let members = [status.owner, status.standby, status.witness];
+        assert!(!members.contains(&Some("4".to_owned())), "{members:?}");
+    }
+}

@@ -1,6 +1,9 @@
 //! Steps the machine, and performs its actions.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Successor, TenantName};
@@ -233,6 +236,8 @@ impl GroupDriver {
                     .remove(&token)
                     .map(|sender| sender.send(reply))
             }
+            // As with a stalled disk, the commit then waits for the bucket.
+            Action::Persist { .. } if replication.process.is_drained.load(SeqCst) => {}
             Action::Persist {
                 epoch,
                 first_index,
