@@ -178,14 +178,6 @@ impl TenantBucket {
         }
     }
 
-    /// Refuses the tenant's tokens that were issued before `issued_before_ms`.
-    pub async fn revoke_tokens(&self, issued_before_ms: u64) -> Result<(), StorageError> {
-        self.update_active_manifest(|manifest| {
-            manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(issued_before_ms);
-        })
-        .await
-    }
-
     /// Sets the tenant's size quota, or removes it.
     pub async fn set_size_quota(&self, size_quota_bytes: Option<u64>) -> Result<(), StorageError> {
         self.update_active_manifest(|manifest| manifest.size_quota_bytes = size_quota_bytes)

@@ -19,6 +19,7 @@ use crate::{
     incremental_import::CHECKPOINT_NAME,
     reachability::Reachability,
     retention::Expiry,
+    tokens::compute_revocation_time_ms,
 };
 
 /// A creation that is still pending after this long is cancelled. If it is alive, it fails.
@@ -68,7 +69,6 @@ pub(crate) async fn withdraw_sweep_request(
 
 /// Moves the active tenant, whose log ends in the state `end`, to `deleted_tenants`.
 fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, store: &Store) {
-    let now_ms = store.get_unix_time_ms();
     (manifest.standby_cache_percent, manifest.cpu_quota) = (None, None);
     manifest.statement_timeout = None;
     let deleted = DeletedTenant {
@@ -79,7 +79,7 @@ fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, store: &Store)
         timeline: manifest.get_timeline(end),
     };
     // This tenant's tokens must open neither a later tenant of the name nor an undeleted earlier one.
-    manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(now_ms);
+    manifest.tokens_valid_from_ms = compute_revocation_time_ms(manifest, store);
     for earlier in &mut manifest.deleted_tenants {
         earlier.tokens_valid_from_ms = manifest.tokens_valid_from_ms;
     }

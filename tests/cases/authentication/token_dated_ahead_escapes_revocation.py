@@ -16,9 +16,13 @@ from support.processes import build_faketime_environment
 from support.tenant import try_statement
 
 CASES = [
-    Case(bug=351, expected_failure="."),
-    Case(bug=351, flags="--delete", expected_failure="."),
-    Case(bug=351, flags="--delete --far-ahead", expected_failure="."),
+    Case(bug=351),
+    Case(bug=351, flags="--delete"),
+    Case(
+        bug=351,
+        flags="--delete --far-ahead",
+        expected_failure="the token got AUTH_JWT_INVALID before the revocation, and .*later secret",
+    ),
 ]
 
 

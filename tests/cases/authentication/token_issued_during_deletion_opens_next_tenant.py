@@ -4,17 +4,19 @@ Trigger: a backend requests a token for `acme` every 20 ms, as for its users' lo
 The backend stops at the deletion's response. A second later, `acme` is created again. No fault is injected.
 
 Expected (S5): "Deleting a tenant also revokes its tokens, for every later tenant of that name."
-`--control` stops the requests before the deletion.
+With `--slow-manifest`, the tombstone takes 3 s. `--control` stops the requests before the deletion.
 """
 
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.authentication import create_tenant, issue_token, start_cluster
 
-CASES = [Case(bug=350, expected_failure=".")]
+CASES = [Case(bug=350), Case(bug=350, flags="--slow-manifest")]
+RESOURCES = Resources(seconds=80)
 ROUND_COUNT = 5
 REQUEST_INTERVAL_SECONDS = 0.02
 
@@ -37,7 +39,10 @@ def read_with_old_tokens(cluster: Cluster, tenant: str, is_control: bool) -> lis
         if is_control:
             stop.set()
             collection.result()
+        if "--slow-manifest" in sys.argv:
+            cluster.set_store_faults({"kind": "slow", "delay_ms": 3000, "method": "PUT", "key_contains": "/manifest"})
         cluster.call_admin("DELETE", f"tenants/{tenant}")
+        cluster.set_store_faults()
         stop.set()
     old_tokens = collection.result()
     assert old_tokens, "no token was issued"

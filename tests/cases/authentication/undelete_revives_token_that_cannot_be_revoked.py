@@ -12,7 +12,7 @@ from support.clients import create_token
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.tenant import try_statement
 
-CASES = [Case(bug=352, expected_failure=".")]
+CASES = [Case(bug=352)]
 
 
 def check_tokens(cluster: Cluster, is_control: bool) -> str:

@@ -10,7 +10,6 @@ use pagefill_storage::{
     TenantBucket, create_empty_tenant_with_settings, finish_deletion, fork_tenant_with_settings,
     import_temporary_file, restore_temporary_database,
 };
-use pagefill_store::Priority;
 use tokio::time::timeout;
 
 use crate::{admin::tenants::TenantCommands, error::RequestError, message::Operation};
@@ -88,11 +87,13 @@ impl TenantCommands {
         Ok(restore_temporary_database(&bucket, target, self).await?)
     }
 
-    /// Returns the issue time for a new token of `tenant`. No earlier revocation covers that time,
-    /// even one by a server whose clock is ahead.
+    /// Returns the issue time for a new token of `tenant`.
     pub async fn read_token_issue_time_ms(&self, tenant: &TenantName) -> Result<u64, RequestError> {
-        let bucket = TenantBucket::new(&self.process.store, tenant);
-        let (manifest, _) = bucket.read_active_manifest(Priority::Commit).await?;
-        Ok((bucket.store.get_unix_time_ms()).max(manifest.tokens_valid_from_ms))
+        Ok((TenantBucket::new(&self.process.store, tenant).read_token_issue_time_ms()).await?)
+    }
+
+    /// Returns once the deletion of `tenant` no longer revokes new tokens of its name.
+    pub async fn wait_for_revocation_time(&self, tenant: &TenantName) {
+        (TenantBucket::new(&self.process.store, tenant).wait_for_revocation_time()).await
     }
 }

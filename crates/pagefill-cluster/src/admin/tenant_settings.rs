@@ -6,14 +6,16 @@ use futures::future::join_all;
 use pagefill_format::{
     CpuQuota, NodeIdentity, Ownership, StandbyCachePercent, StatementTimeout, TenantName,
 };
-use pagefill_storage::{COLLECTION_GRACE, InitialSettings, Log, StorageError, TenantBucket};
+use pagefill_storage::{
+    COLLECTION_GRACE, InitialSettings, Log, MAX_ISSUER_CLOCK_SKEW, StorageError, TenantBucket,
+};
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     admin::tenants::TenantCommands,
     error::{ErrorKind, RequestError},
-    message::{grant::MAX_ISSUER_CLOCK_SKEW, wire::Message},
+    message::wire::Message,
 };
 
 /// Longer than a group of a large cluster takes to replace and fence a failed member.
@@ -44,18 +46,18 @@ impl TenantCommands {
     /// or its server fails, the others find the change by watching the manifest.
     ///
     /// With `affects_reads`, that includes a server whose member record has expired in a partition.
-    async fn change_manifest(
+    async fn change_manifest<T>(
         &self,
         tenant: &TenantName,
         change: &str,
         affects_reads: bool,
-        write_manifest: impl AsyncFnOnce(TenantBucket) -> Result<(), StorageError>,
-    ) -> Result<(), RequestError> {
+        write_manifest: impl AsyncFnOnce(TenantBucket) -> Result<T, StorageError>,
+    ) -> Result<T, RequestError> {
         let watchers = self.registry.get_members();
         let request_watch =
             |server| (self.peers).send_live(server, Message::WatchManifest(tenant.clone()));
         _ = timeout(WATCH_TIMEOUT, join_all(watchers.iter().map(request_watch))).await;
-        write_manifest(TenantBucket::new(&self.process.store, tenant)).await?;
+        let output = write_manifest(TenantBucket::new(&self.process.store, tenant)).await?;
         let stored_at = Instant::now();
         let report_unconfirmed = |cause: String| {
             ErrorKind::Unavailable.with_message(format!(
@@ -80,18 +82,17 @@ impl TenantCommands {
                 TenantBucket::new(&self.process.store, tenant),
                 Priority::Commit,
             );
-            let state = log
-                .await
-                .map_err(report_store_error)?
-                .lock_head()
-                .state
-                .clone();
+            let state = match log.await {
+                Ok(log) => log.lock_head().state.clone(),
+                Err(StorageError::TenantNotFound(_)) => return Ok(output),
+                Err(error) => return Err(report_store_error(error)),
+            };
             let groups = (state.unfenced_groups.iter().map(|(_, group)| group))
                 .chain(state.ownership.as_deref());
             let mut voters: Vec<_> = groups.flat_map(Ownership::iter_members).cloned().collect();
             voters.retain(|voter| !confirmed.contains(voter));
             match (self.send_manifest_notices(tenant, &voters, &mut confirmed)).await {
-                Ok(()) => return Ok(()),
+                Ok(()) => return Ok(output),
                 Err(cause) if Instant::now() >= deadline => return Err(report_unconfirmed(cause)),
                 Err(_) => {}
             }
@@ -176,15 +177,17 @@ impl TenantCommands {
             .await
     }
 
-    /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default now.
-    /// Returns that time once the tenant's group enforces it.
+    /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default all.
+    /// Returns that time once the tenant's group enforces it, and every issuer's clock has passed it.
     pub async fn revoke_tokens(
         &self,
         tenant: &TenantName,
         issued_before_ms: Option<u64>,
     ) -> Result<u64, RequestError> {
         let now_ms = self.process.store.get_unix_time_ms();
-        let issued_before_ms = issued_before_ms.unwrap_or(now_ms);
+        const { assert!(COLLECTION_GRACE.as_millis() > 2 * MAX_ISSUER_CLOCK_SKEW.as_millis()) };
+        let (requested_ms, issued_before_ms) =
+            (issued_before_ms, issued_before_ms.unwrap_or(now_ms));
         if Duration::from_millis(issued_before_ms.saturating_sub(now_ms)) > MAX_ISSUER_CLOCK_SKEW {
             return Err(ErrorKind::InvalidRequest.with_message(format!(
                 "the revocation time {issued_before_ms} ms is in the future, and would refuse new tokens too; it is now {now_ms} ms"
@@ -199,9 +202,8 @@ impl TenantCommands {
                 self.process.identity.id
             )));
         }
-        let write = async move |bucket: TenantBucket| bucket.revoke_tokens(issued_before_ms).await;
+        let write = async move |bucket: TenantBucket| bucket.revoke_tokens(requested_ms).await;
         self.change_manifest(tenant, "the revocation", true, write)
-            .await?;
-        Ok(issued_before_ms)
+            .await
     }
 }

@@ -5,10 +5,12 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use pagefill_storage::MAX_ISSUER_CLOCK_SKEW;
+
 use crate::{
     error::{ErrorKind, RequestError},
     execution::Executor,
-    message::grant::{Grant, MAX_ISSUER_CLOCK_SKEW},
+    message::grant::Grant,
     replication::replica::Replica,
 };
 

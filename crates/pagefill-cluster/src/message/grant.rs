@@ -1,15 +1,10 @@
 //! What a request may do, and until when.
 
-use std::time::Duration;
-
 use pagefill_sql::{Access, ClientProfile};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::transport::tls::KeyId;
-
-/// A token from further in the future is refused, since a revocation would not cover it.
-pub(crate) const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {

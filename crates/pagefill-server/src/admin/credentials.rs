@@ -88,7 +88,7 @@ async fn issue_token(
     Ok(Json(IssuedToken { token, claims }))
 }
 
-/// Revokes the tenant's tokens that were issued before a time, by default now.
+/// Revokes the tokens of a tenant, also a deleted one, that were issued before a time, by default all.
 #[utoipa::path(post, path = "/admin/v1/tenants/{tenant}/revoke",
     request_body = Option<Revocation>, responses((status = 200, description = "Success", body = Revocation)))]
 async fn revoke_tokens(

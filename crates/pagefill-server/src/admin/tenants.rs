@@ -260,10 +260,14 @@ async fn update_tenant(
     responses((status = 204, description = "Success")))]
 async fn delete_tenant(
     TenantPath(tenant): TenantPath,
+    axum::Extension(authenticator): axum::Extension<crate::Authenticator>,
     request: AdminRequest,
 ) -> Result<StatusCode, ApiError> {
     request.node.tenants.delete_tenant(&tenant).await?;
     tracing::info!(%tenant, "deleted tenant");
+    if !authenticator.is_disabled() {
+        request.node.tenants.wait_for_revocation_time(&tenant).await;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

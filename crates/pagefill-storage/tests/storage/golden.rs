@@ -218,7 +218,10 @@ async fn write_fixture() {
             .set_standby_cache_percent("25".parse().unwrap())
             .await)
             .unwrap();
-        bucket.revoke_tokens(owner.timestamp_ms).await.unwrap();
+        bucket
+            .revoke_tokens(Some(owner.timestamp_ms))
+            .await
+            .unwrap();
     }
     deleted.delete().await;
 

@@ -1,0 +1,68 @@
+//! The time before which a tenant's tokens are revoked, and the dates of new ones.
+
+use std::time::Duration;
+
+use pagefill_format::{Manifest, TenantLifecycle};
+use pagefill_store::{Priority, Store};
+
+use crate::{StorageError, TenantBucket, finish_deletion};
+
+/// A token from further in the future is refused, since a revocation would not cover it.
+pub const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
+
+/// Returns a time after the date of every token that is accepted or has been issued by now.
+pub(crate) fn compute_revocation_time_ms(manifest: &Manifest, store: &Store) -> u64 {
+    let latest_ms = store.get_unix_time_ms() + MAX_ISSUER_CLOCK_SKEW.as_millis() as u64;
+    (latest_ms.max(manifest.tokens_valid_from_ms)).saturating_add(1)
+}
+
+impl TenantBucket {
+    /// Refuses the tokens that were issued before `issued_before_ms`, by default all, and returns that
+    /// time. If the name is not in use, that applies to its deleted tenants.
+    pub async fn revoke_tokens(&self, issued_before_ms: Option<u64>) -> Result<u64, StorageError> {
+        let revoke = |manifest: &mut Manifest| {
+            let time_ms = issued_before_ms
+                .unwrap_or_else(|| compute_revocation_time_ms(manifest, &self.store));
+            if manifest.lifecycle != TenantLifecycle::Active {
+                if manifest.deleted_tenants.is_empty() {
+                    return Err(StorageError::TenantNotFound(self.tenant.clone()));
+                }
+                for deleted in &mut manifest.deleted_tenants {
+                    deleted.tokens_valid_from_ms = deleted.tokens_valid_from_ms.max(time_ms);
+                }
+            }
+            manifest.tokens_valid_from_ms = manifest.tokens_valid_from_ms.max(time_ms);
+            Ok(())
+        };
+        let manifest = self.update_manifest(revoke).await?;
+        Ok(issued_before_ms.unwrap_or(manifest.tokens_valid_from_ms))
+    }
+
+    /// Returns the date for a new token. No earlier revocation covers it, even one by a server whose
+    /// clock is ahead, and the tenant's deletion does, however late its tombstone arrives.
+    pub async fn read_token_issue_time_ms(&self) -> Result<u64, StorageError> {
+        let now_ms = self.store.get_unix_time_ms();
+        let key = self.format_deletion_key();
+        let read_sweep_request = async { Ok(self.store.get(&key, Priority::Commit).await?) };
+        let read_manifest = self.read_active_manifest(Priority::Commit);
+        let (sweep_request, (manifest, _)) =
+            tokio::try_join!(biased; read_sweep_request, read_manifest)?;
+        // A deletion requests a sweep, then seals the log, and only then dates its revocation.
+        if sweep_request.is_some() && finish_deletion(self).await? {
+            return Err(StorageError::TenantNotFound(self.tenant.clone()));
+        }
+        Ok(now_ms.max(manifest.tokens_valid_from_ms))
+    }
+
+    /// Returns once a token that is dated now is not revoked, as it is for a moment after a deletion.
+    pub async fn wait_for_revocation_time(&self) {
+        let delay = match self.read_existing_manifest(Priority::Commit).await {
+            Ok(manifest) => {
+                let now_ms = self.store.get_time_bounds().earliest_ms;
+                Duration::from_millis(manifest.tokens_valid_from_ms.saturating_sub(now_ms))
+            }
+            Err(_) => MAX_ISSUER_CLOCK_SKEW,
+        };
+        tokio::time::sleep(delay.min(2 * MAX_ISSUER_CLOCK_SKEW)).await;
+    }
+}
