@@ -22,7 +22,10 @@ const SCHEMA_SQL: &str = "
     SELECT iif(name = 'sqlite_stat1', 'ANALYZE sqlite_schema', sql) FROM (
         SELECT 0 AS is_temporary, rowid AS position, * FROM main.sqlite_schema
         UNION ALL SELECT 1, rowid, type, name, tbl_name, rootpage,
-            iif(type = 'index', sql, 'CREATE TEMP' || substr(sql, 7)) FROM temp.sqlite_schema)
+            CASE WHEN type = 'index' THEN sql
+                WHEN sql LIKE 'CREATE VIRTUAL TABLE %' THEN 'CREATE VIRTUAL TABLE temp.' || substr(sql, 22)
+                ELSE 'CREATE TEMP' || substr(sql, 7) END
+        FROM temp.sqlite_schema)
     WHERE sql LIKE 'CREATE %'
     ORDER BY is_temporary, type IN ('index', 'trigger'), rootpage != 0, position";
 

@@ -116,6 +116,7 @@ def print_authorizations() -> None:
     database.run_script(
         "PRAGMA foreign_keys = ON; CREATE TEMP TABLE scratch (a); SELECT * FROM notes"
     )
+    database.run_script("CREATE VIRTUAL TABLE temp.terms USING fts5vocab (main, notes, row)")
     earlier_statement = database.prepare_statement("DELETE FROM child")
     library.sqlite3_set_authorizer(database.handle, authorize, None)
     print(library.sqlite3_step(earlier_statement), library.sqlite3_finalize(earlier_statement))
@@ -132,6 +133,7 @@ def print_authorizations() -> None:
         print(sorted(actions))
     Database().run_script("CREATE TRIGGER purge AFTER INSERT ON child BEGIN DELETE FROM child; END")
     database.run_script("SELECT body FROM notes, child; INSERT INTO child VALUES (1)")
+    database.run_query("SELECT term FROM terms")
     library.sqlite3_set_authorizer(database.handle, None, None)
     database.run_query("SELECT count(*) FROM child, scratch")
 
