@@ -10,7 +10,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import Database
 from support.tenant import start_tenant
 
-CASES = [Case(bug=409, expected_failure=".")]
+CASES = [Case(bug=409)]
 
 
 def check_failover(cluster: Cluster, is_control: bool) -> str:

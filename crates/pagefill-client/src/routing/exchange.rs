@@ -69,6 +69,7 @@ impl Router {
                 result = connects.next() => match result {
                     Some(Ok(connected)) => return Ok(connected),
                     Some(Err(error)) => last_error = Some(error),
+                    None if last_error.is_some() && self.wait_for_discovery().await => {}
                     None => return Err(last_error),
                 },
                 () = wait_for_failure => {}

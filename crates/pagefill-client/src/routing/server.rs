@@ -244,6 +244,14 @@ impl Server {
         }
     }
 
+    /// Returns once no ping is in flight. A late one has a verdict before it ends.
+    pub async fn wait_for_ping(&self) {
+        let verdict = self.lock_health().ping_verdict.clone();
+        if let Some(mut verdict) = verdict {
+            while verdict.changed().await.is_ok() {}
+        }
+    }
+
     fn get_ping_delay(&self) -> Duration {
         let health = self.lock_health();
         MIN_PING_DELAY + 2 * (health.get_round_trip().unwrap_or_default() + health.get_busy_delay())

@@ -1,11 +1,16 @@
 //! What a client's connections to one tenant share: its route, its clock and its unsettled requests.
 
+use std::future::ready;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hyper::Response;
 use hyper::header::HeaderValue;
 use pagefill_hrana::route::{NO_ROUTE, ROUTE_HEADER, Route, RouteTag};
+use tokio::time::timeout;
 
 use super::clock::StoreClock;
 use super::key::{Position, parse_position};
@@ -14,6 +19,9 @@ use super::settlement::UnsettledRequest;
 use super::{Router, Servers};
 use crate::Config;
 use crate::config::Endpoint;
+
+/// Bounds the delay of an error where the members' addresses are unreachable.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A way to send a request.
 #[derive(Clone)]
@@ -163,6 +171,20 @@ impl Router {
             failed_targets.push(target);
         }
         (failed_targets.into_iter()).min_by_key(|target| target.server.get_failure_time())
+    }
+
+    /// Returns whether a member has become a target, after the pings that verify members. A blocking
+    /// client runs those only during its calls, so its first failure can precede them.
+    pub(super) async fn wait_for_discovery(&self) -> bool {
+        let Some(route) = self.get_route() else {
+            return false;
+        };
+        let members = route.members.iter().filter(|member| !member.is_trusted());
+        let pings = FuturesUnordered::from_iter(members.map(|member| async {
+            member.target.server.wait_for_ping().await;
+            member.is_trusted()
+        }));
+        timeout(DISCOVERY_TIMEOUT, pings.any(ready)).await == Ok(true)
     }
 
     /// Returns once `server` has failed. It never does while a request has nowhere else to go.
