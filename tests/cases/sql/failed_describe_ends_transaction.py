@@ -4,14 +4,14 @@ Trigger: an incomplete tenant has an R-Tree table. In an interactive transaction
 describes a statement on that table while layer reads fail. Preparing connects the virtual table, which reads a missing
 page. SQLite rolls back on the SQLITE_IOERR, and `describe` does not mark the transaction as aborted.
 
-Expected: every later statement fails with TRANSACTION_ABORTED, and the sum of the balances stays 0.
+Expected: the stream ends or its transaction is aborted, and the sum of the balances stays 0.
 The control sends the same statement with `execute`.
 """
 
 import sqlite3
 from contextlib import closing
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.sql import build_execute, decode_result
 
 CASES = [Case(bug=16)]
@@ -33,9 +33,15 @@ def run_transaction(cluster: Cluster, is_control: bool) -> list[object]:
         [build_execute(INSERT_LOCATION) if is_control else {"type": "describe", "sql": INSERT_LOCATION}]
     )
     cluster.set_store_faults()
+    outcomes = [decode_result(result) or "ok" for result in results]
     for sql in (CREDIT, "ROLLBACK"):
-        results += stream.send_pipeline([build_execute(sql)])
-    return [decode_result(result) or "ok" for result in results]
+        try:
+            outcomes += [decode_result(result) or "ok" for result in stream.send_pipeline([build_execute(sql)])]
+        except RequestError as error:
+            if error.code != "STREAM_EXPIRED":
+                raise
+            outcomes.append(error.code)
+    return outcomes
 
 
 def check_atomicity(cluster: Cluster, is_control: bool) -> str:

@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::LazyLock,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -123,6 +124,7 @@ pub struct Scenario {
     pub deployment: Deployment,
     pub reference: Connection,
     pub reference_path: PathBuf,
+    analyze_count: AtomicU32,
     /// The server that receives the statements.
     pub entry_index: usize,
 }
@@ -149,6 +151,7 @@ impl Scenario {
             deployment,
             reference: open_reference(&reference_path)?,
             reference_path,
+            analyze_count: AtomicU32::new(0),
             entry_index: 0,
         })
     }
@@ -188,6 +191,7 @@ impl Scenario {
         sql: &str,
         result: Result<StatementResult, HranaError>,
     ) -> Result<()> {
+        (self.analyze_count).fetch_add(sql.starts_with("ANALYZE").into(), Relaxed);
         match (result, audit::query_rows(&self.reference, sql, [])) {
             (Ok(result), Ok(expected_rows)) => audit::compare_rows(&result.rows, &expected_rows),
             (Err(error), Err(expected))
@@ -346,8 +350,26 @@ impl Scenario {
 
     /// Requires that the file at `path` has every byte of the reference that SQLite specifies.
     pub fn compare_with_reference(&self, path: &Path) -> Result<()> {
+        const SCHEMA_VERSION_BYTES: std::ops::Range<usize> = 40..44;
+        let read_schema_version = |path: &Path| -> Result<u32> {
+            let connection = audit::open_immutable(path)?;
+            Ok(connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?)
+        };
+        // Unlike SQLite, a tenant increments the version in a commit that only changes the statistics.
+        let (version, min_version) = (
+            read_schema_version(path)?,
+            read_schema_version(&self.reference_path)?,
+        );
+        let expected_versions = min_version..=min_version + self.analyze_count.load(Relaxed);
+        ensure!(
+            expected_versions.contains(&version),
+            "schema_version is {version}, expected {expected_versions:?}"
+        );
         let unspecified_bytes = UnspecifiedBytes::find_in_file(&self.reference_path)?;
         audit::compare_files(path, &self.reference_path, |offset, block| {
+            if offset == 0 {
+                block[SCHEMA_VERSION_BYTES].fill(0);
+            }
             unspecified_bytes.mask_block(offset, block)
         })
     }
