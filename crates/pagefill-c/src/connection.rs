@@ -164,9 +164,13 @@ impl Connection {
     }
 
     /// Returns the text that compiles only if `statement` does under the connection's options.
+    /// As in SQLite, a read-only connection takes no write lock.
     fn get_checked_sql<'a>(&self, statement: &ParsedStatement<'a>) -> Cow<'a, str> {
         match self.options.requires_names(statement) {
             true => requote_names(statement.sql).into(),
+            false if self.is_read_only && statement.kind == StatementKind::BeginWrite => {
+                "BEGIN".into()
+            }
             false => statement.sql.into(),
         }
     }
@@ -218,8 +222,6 @@ impl Connection {
         if kind == StatementKind::SchemaWrite && matches!(sql, Cow::Owned(_)) {
             self.describe_statement(statement)?;
             sql = statement.sql.into();
-        } else if kind == StatementKind::BeginWrite && self.is_read_only {
-            sql = "BEGIN".into();
         }
         self.start_statement(statement)?;
         let traits = RequestTraits {
@@ -263,7 +265,7 @@ impl Connection {
             self.start_statement(statement)?;
         }
         let mut sql = Cow::Borrowed(sql);
-        if (statements.iter()).any(|statement| self.options.requires_names(statement)) {
+        if (statements.iter()).any(|statement| self.get_checked_sql(statement) != statement.sql) {
             // A statement's text can end in a comment.
             let texts = statements
                 .iter()

@@ -17,7 +17,7 @@ from support.cluster import SMALL_SERVER_FLAGS
 
 CASES = [
     Case(bug=423),
-    Case(bug=423, flags="--read-only", expected_failure="expected a commit"),
+    Case(bug=423, flags="--read-only"),
     Case(bug=423, flags="--insert", expected_failure="expected a commit"),
 ]
 
