@@ -8,4 +8,4 @@
 - **Fix:** the bucket decides, and not a route. A server deletes a directory without a replica if the manifest is not active, or if the name was reused and the live tenant does not descend from the files. It checks at its start, every 10 minutes, and when a purge sends `EraseFiles` to every member. A missing or unreadable manifest deletes nothing.
 - **Tests:** `purge_deletes_the_files_on_every_server` and `files_of_a_deleted_tenant_are_deleted_without_a_message` in `crates/pagefill-cluster/tests/cluster/closed_tenant.rs`.
 - **Cost:** one GET every 10 minutes for each directory of a closed tenant, and one message to each member for each purge. Servers of `0059abb1` keep their files until they are upgraded.
-- **Open:** the write-ahead log is shared by all tenants, and keeps shipped entries until its files are overwritten.
+- **Open:** [bug 440](440-purged-rows-stay-in-write-ahead-log.md).
