@@ -11,5 +11,6 @@
 | A view lost its row | SQLite 3.40 rounds 35.433643 twice, to another double | A number or string in the schema that close to the midpoint of two doubles is refused, unless that flag is given |
 | A partial index was corrupt | The same number as a string, in a row that followed the check | Such an index is compared again behind the fence |
 
-- **Cost:** 1 in 1,270 random numbers with six decimals is refused, whichever version wrote the file. A file from `pagefill restore` that uses the servers' functions needs the flag.
+- **The margin** is 2^-62 of the number. It covers each of the 220 in a million random numbers that 3.46.1 rounds wrongly, and the 27 in 200,000 of 3.40.1. A first margin of 2^-64 missed a third of the former.
+- **Cost:** about 1 in 300 random numbers with six decimals is refused, whichever version wrote the file. A file from `pagefill restore` that uses the servers' functions needs the flag.
 - **No fix is possible** where the file equals one that must be accepted: an application's replacement of a function or collation of SQLite itself that no index uses, the application's own queries, and the terms of a contentless index under `--accept-unverified-fts`. A default may round differently in new rows, as a literal in a query does.

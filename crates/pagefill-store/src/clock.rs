@@ -9,14 +9,14 @@ use tokio::time::Instant;
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
 /// Hosts of one store may differ by this much. A reply that is further off needs confirmation.
 const MAX_UNCONFIRMED_STEP: Duration = Duration::from_secs(1);
-/// This many replies in a row must agree before the clock makes a larger step.
+/// This many replies in a row must agree before the clock makes a larger step, unless the host's clock does.
 pub(crate) const CONFIRMING_REPLY_COUNT: usize = 8;
 /// Deadlines disregard a large step back for this long, which exceeds the delay of any request.
 const STEP_BACK_DELAY: Duration = Duration::from_secs(600);
 
 /// A clock that advances with the monotonic clock, and agrees with the latest reply's `Date`.
 ///
-/// The wall clock supplies only the initial value, so its later jumps have no effect. A correct
+/// The wall clock supplies the initial value, and its later jumps alone have no effect. A correct
 /// initial value satisfies every reply and keeps its precision. A wrong one is within a second and
 /// a round trip after the first reply, and converges to within a round trip.
 ///
@@ -151,7 +151,11 @@ impl StoreClock {
             Some(((reading, true), count)) => (reading, count + 1),
             _ => (corrected, 1),
         };
-        match reply_count < CONFIRMING_REPLY_COUNT {
+        let (_, is_host_time) = correct(Reading {
+            taken_at: now,
+            unix_time: Duration::from_millis(read_wall_clock_ms()),
+        });
+        match reply_count < CONFIRMING_REPLY_COUNT && !is_host_time {
             true => state.dissent = Some((reading, reply_count)),
             false => {
                 let previous = std::mem::replace(&mut state.reading, reading);
@@ -217,6 +221,19 @@ mod tests {
             tokio::time::advance(STEP_BACK_DELAY).await;
             assert_eq!(clock.get_deadline_time_ms(), clock.get_unix_time_ms());
         }
+    }
+
+    #[tokio::test]
+    async fn one_reply_that_agrees_with_the_host_ends_a_wrong_date() {
+        let clock = StoreClock::default();
+        clock.record_date(read_wall_clock_ms() + 90_000_000, Instant::now());
+        let bounds = clock.get_time_bounds();
+        assert!(bounds.latest_ms - bounds.earliest_ms > 80_000_000);
+        // The early `sent_at` allows for a stall of this thread.
+        let sent_at = Instant::now() - Duration::from_secs(30);
+        clock.record_date(read_wall_clock_ms(), sent_at);
+        let bounds = clock.get_time_bounds();
+        assert!(bounds.latest_ms - bounds.earliest_ms < 60_000);
     }
 
     #[tokio::test(start_paused = true)]

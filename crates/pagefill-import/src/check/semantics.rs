@@ -30,7 +30,7 @@ fn list_added_functions() -> Result<BTreeSet<String>> {
 /// Returns whether versions of SQLite may round the decimal `number` to different doubles.
 ///
 /// Some compute with 64 bits and then round to 53, so they err only next to the midpoint of two
-/// doubles. A short number takes one such operation, and a long one several.
+/// doubles. A long number takes more such operations than a short one.
 fn has_ambiguous_rounding(number: &str) -> bool {
     let number = number.trim().trim_start_matches(['+', '-']).to_lowercase();
     let (mantissa, exponent) = number.split_once('e').unwrap_or((&number, "0"));
@@ -46,7 +46,7 @@ fn has_ambiguous_rounding(number: &str) -> bool {
     let exponent = i64::from(exponent) - fraction.len() as i64;
     let is_integer = whole == number && number.parse::<i64>().is_ok();
     let is_short = digits.len() <= 18 && exponent.abs() <= 27;
-    let max_error = scaled >> if is_short { 64 } else { 60 };
+    let max_error = scaled >> if is_short { 62 } else { 60 };
     let exponent = exponent + digits.len() as i64 - PRECISION_DIGIT_COUNT as i64;
     let round = |scaled: u128| format!("{scaled}e{exponent}").parse::<f64>();
     !is_integer && round(scaled - max_error) != round(scaled + max_error)
@@ -149,6 +149,7 @@ mod tests {
             "a NOT REGEXP 'b'",
             "a = 35.433643",
             "a-35.433643",
+            "8.0662528",
             "3543.3643e-2",
             ".35433643E2",
             "a > '35.433643'",
