@@ -33,3 +33,27 @@ A stream's reset is `PRAGMA writable_schema = RESET`. It has two traps. It clear
 
 - After `SQLITE_NOMEM` in a write, SQLite kept a transaction in which an FTS5 table could no longer work. A write that is not plain now loses its transaction after any fault, as SQLite's manual allows.
 - The server's own queries, as in `ALTER COLUMN`, panicked when SQLite could not allocate a text.
+
+With the rules switched off, seven of its nine searches fail, as do the tests of the single bugs.
+
+## Cost
+
+Cells are the median and range of three alternating runs. `538c7524` has other fixes too.
+
+| | `0059abb1` | `538c7524` |
+|---|---|---|
+| Point read, µs of CPU: Hrana, on the owner | 81 (62 to 87) | 79 (76 to 80) |
+| Through the client core | 86 (76 to 98) | 93 (90 to 97) |
+| Hrana, forwarded | 155 (150 to 183) | 184 (162 to 204) |
+| First answer from the bucket alone, median ms: indexed read | 171 (169 to 176) | 178 (165 to 180) |
+| FTS5 search with a join | 178 (177 to 180) | 179 (173 to 181) |
+
+The CPU figures are from `pagefill-bench cpu --tenants 30 --duration 3s` on a quiet machine of 32 cores. All ranges overlap, so three runs show no difference, but do not exclude one of 10 to 20%.
+
+The first answers are of 30 forks of a 35 MB tenant in each run, one at a time, on one server with the stand-in store. That machine was overloaded, and the new build was a debug build. **A standby's first answer in a rack loss was not measured.**
+
+These costs follow from the design, and were not timed:
+
+- A statement on a virtual table, or on a table whose trigger writes one, always takes a blocking thread. On an incomplete tenant it also takes a pass of run-ahead and a permit for cold requests, even if its pages are local.
+- A pass that gives such a statement a placeholder loses its connection, so the next pass parses the schema.
+- In a schema with virtual tables, each new statement text is compiled twice.
