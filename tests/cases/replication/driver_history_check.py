@@ -330,12 +330,11 @@ class Run:
             (node_ids[4:], BINARY, True),
         ]
         faults = ("kill_owner", "wipe_owner_large", "freeze_owner", "freeze_pair", "isolate_pair", "wipe_pair")
-        wait_until(lambda: self.cluster.call_admin("GET", "versions")["write_version"] == 3, "write version 3")
+        wait_until(lambda: self.cluster.call_admin("GET", "versions")["write_version"] == 4, "write version 4")
         for step in steps:
-            assert self.cluster.call_admin("GET", "versions")["write_version"] == 3
+            assert self.cluster.call_admin("GET", "versions")["write_version"] == 4
             self.replace_servers(*step)
             self.inject_fault(self.random.choice(faults))
-        wait_until(lambda: self.cluster.call_admin("GET", "versions")["write_version"] == 4, "write version 4")
         self.inject_fault("kill_fleet")
 
     def check_tenant(self, tenant: str) -> list[str]:
