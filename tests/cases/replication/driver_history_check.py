@@ -414,7 +414,7 @@ class Run:
             for tenant, operations in self.operations.items():
                 weights = workload.LARGE_WEIGHTS if "large" in tenant else workload.SMALL_WEIGHTS
                 for client, process in self.start_programs(tenant):
-                    settles_writes = client in NATIVE_DRIVERS and not OPTIONS.upgrade
+                    settles_writes = client in NATIVE_DRIVERS or client == "knex"
                     arguments = (client, process, weights, settles_writes, operations, self.is_stopped)
                     tasks.append(pool.submit(workload.run_client, *arguments))
             try:

@@ -34,7 +34,6 @@ READ_DIGEST = (
     "SELECT (SELECT max(seq) FROM log), (SELECT sum(id * balance + unicode(padding)) FROM account),"
     " (SELECT sum(id * version + unicode(substr(body, -1))) FROM bulk), (SELECT sum(id * write_id) FROM queue)"
 )
-SCHEMA_KINDS = ("replace_view", "rebuild_index", "vacuum")
 SMALL_WEIGHTS = {"autocommit": 20, "transaction": 30, "read": 35, "read_log": 10, "read_transaction": 5}
 LARGE_WEIGHTS = SMALL_WEIGHTS | {
     "large_autocommit": 0.6, "large_transaction": 0.9, "replace_view": 1, "rebuild_index": 0.6, "vacuum": 0.2,
@@ -147,5 +146,5 @@ def run_client(
         if kind == "vacuum":
             operation.results = []
         is_unknown = operation.error == UNKNOWN_OUTCOME
-        operation.is_settled_by_reads = is_unknown and settles_writes and kind not in SCHEMA_KINDS
+        operation.is_settled_by_reads = is_unknown and settles_writes
         operations.append(operation)
