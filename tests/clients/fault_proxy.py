@@ -53,7 +53,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
-        self.response_headers: dict[str, str] = {}
+        self.response_headers = {}
         is_repeat = not self.headers.get("pagefill-attempt", "first").startswith("first")
         if is_repeat and not self.server.forwards_repeats:
             self.response_headers = {"pagefill-key-refused": "obsolete"}
