@@ -27,6 +27,8 @@ pagefill stops a run by failing a read or by an interrupt, thousands of times a 
 
 A stream's reset is `PRAGMA writable_schema = RESET`. It has two traps. It clears the flag by which SQLite drops an uncommitted schema at a rollback, so the session does that itself. And a full-text table's old instance keeps its pending terms, so a savepoint flushes them first.
 
+An aborted run now loses its cached pages, so its repetition read them again, and the profile counted both. On a loaded machine `standby_follows_its_cache_percent` then failed 20 of 24 runs, against 0 of 12 on `0059abb1`: a few pages that seemed reused displaced a whole table. An aborted run's reads no longer count.
+
 ## The search
 
 `crates/pagefill-sqlite/tests/faults` fails the Nth read, write, allocation or progress callback of each statement of a corpus, for every N, after several histories of the connection. It then compares later answers and every stored page with those of new connections. It found two things that no script had:

@@ -489,6 +489,7 @@ impl Database {
         }
         let mut file = connection.file.lock();
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
+        file.report_page_reads(lock_state == LockState::Aborted);
         forbid_large_files();
         // After a failure the changes are uploaded like any large entry, for which reads wait.
         _ = file.upload_spilled_changes(None);

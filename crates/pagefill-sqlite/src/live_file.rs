@@ -382,6 +382,16 @@ impl LiveFile {
         Ok(())
     }
 
+    /// Counts the reads of the finished transactions in the volume's profile. Those of an aborted run
+    /// are dropped, as its repetition reads the same pages.
+    pub fn report_page_reads(&mut self, is_aborted: bool) {
+        if is_aborted {
+            self.hot_pages.clear();
+        } else if self.transaction.is_none() && !self.hot_pages.is_empty() {
+            (self.volume).record_page_reads(self.hot_pages.drain(..).as_slice());
+        }
+    }
+
     fn record_failed_read(&mut self) {
         (self.may_be_damaged, self.keeps_page_cache) = (true, false);
     }
@@ -648,10 +658,8 @@ impl DatabaseFile for LiveFile {
         self.transaction = self.transaction.take().filter(|_| keeps_read);
         match &mut self.transaction {
             Some(transaction) => transaction.discard_writes(),
-            None if self.hot_pages.is_empty() => {}
-            None => self
-                .volume
-                .record_page_reads(self.hot_pages.drain(..).as_slice()),
+            None if matches!(self.lock_state, LockState::MayAbort | LockState::Aborted) => {}
+            None => self.report_page_reads(false),
         }
     }
 
