@@ -7,7 +7,7 @@ Trigger: the tenant has grown past the limit of a download, here 64 MiB in place
 from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 
-CASES = [Case(bug=406, expected_failure=".")]
+CASES = [Case(bug=406, expected_failure="exceeds a quarter")]
 
 INSERT = (
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {}) INSERT INTO t SELECT zeroblob(1e6) FROM n"

@@ -12,7 +12,9 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, 
 from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import CLOSE, generate_series, try_sql
 
-CASES = [Case(bug=387, expected_failure=".")]
+CASES = [
+    Case(bug=387, expected_failure="a read of another table failed", intermittent="it measures a duration or a rate")
+]
 RESOURCES = Resources(seconds=45, cores=1.5)
 
 # The expression stands in for a large table: it takes about a millisecond for each row.

@@ -11,7 +11,10 @@ from support.c_library import ELOQUENT_PRELUDE, build_library_environment, creat
 from support.driver_programs import run_program
 from support.tenant import start_tenant
 
-CASES = [Case(bug=340, expected_failure="."), Case(bug=340, flags="--active-record", expected_failure=".")]
+CASES = [
+    Case(bug=340, expected_failure="the tenant still has"),
+    Case(bug=340, flags="--active-record", expected_failure="the tenant still has"),
+]
 
 PHP_PROGRAM = (
     ELOQUENT_PRELUDE

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import BINARY, BugFound, Case, Cluster, Resources, run_case, wait_until
 
-CASES = [Case(bug=385, expected_failure=".", excluded="It measures rates, and needs a quiet machine")]
+CASES = [Case(bug=385, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine")]
 RESOURCES = Resources(seconds=90, cores=2, memory_gib=4)
 
 STORE_HOST, CLIENT_HOST = "127.0.0.2", "127.0.0.3"

@@ -10,7 +10,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, import_database
 from support.sql import generate_series, try_sql
 
-CASES = [Case(bug=373, expected_failure=".")]
+CASES = [Case(bug=373, expected_failure="after `cancel`", intermittent="it measures a duration or a rate")]
 RESOURCES = Resources(seconds=60)
 
 MAX_CANCEL_SECONDS = 10

@@ -13,7 +13,9 @@ from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.cluster import SERVER_FLAGS, import_database
 from support.cold_tenant import build_series
 
-CASES = [Case(bug=375, expected_failure=".")]
+CASES = [
+    Case(bug=375, expected_failure="expected another tenant's misses", intermittent="it measures a duration or a rate")
+]
 RESOURCES = Resources(seconds=60, cores=1.5, memory_gib=3)
 
 LINK_MB_PER_S = 125

@@ -13,7 +13,10 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import import_database
 from support.cold_tenant import build_series, fail_over_tenant, measure_request
 
-CASES = [Case(bug=365, expected_failure="."), Case(bug=365, flags="--large-pages", expected_failure=".")]
+CASES = [
+    Case(bug=365, expected_failure="MB from the store, got"),
+    Case(bug=365, flags="--large-pages", expected_failure="MB from the store, got"),
+]
 RESOURCES = Resources(seconds=110, cores=1, memory_gib=2)
 
 TABLE_BYTES = 200_000_000

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from harness import BugFound, Case, Cluster, run_case, wait_until
 
-CASES = [Case(bug=364, expected_failure=".")]
+CASES = [Case(bug=364, expected_failure="a cold list of")]
 CUSTOMER_COUNT = 2_000
 ORDER_COUNT = 300_000
 LIMIT_MS = 600

@@ -27,8 +27,13 @@ from support.traffic import (
 )
 
 CASES = [
-    Case(bug=366, expected_failure=".", excluded="It measures rates, and needs a quiet machine"),
-    Case(bug=366, flags="--no-fill", expected_failure=".", excluded="It measures rates, and needs a quiet machine"),
+    Case(bug=366, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine"),
+    Case(
+        bug=366,
+        flags="--no-fill",
+        expected_failure="expected ",
+        excluded="It measures rates, and needs a quiet machine",
+    ),
 ]
 RESOURCES = Resources(seconds=90, cores=4, memory_gib=10)
 

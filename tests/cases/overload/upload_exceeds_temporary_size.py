@@ -18,7 +18,10 @@ from support.http import send_http
 from support.processes import measure_unlinked_mib
 from support.upload import build_database, upload_database
 
-CASES = [Case(bug=379, expected_failure="."), Case(bug=379, flags="--hang", expected_failure=".")]
+CASES = [
+    Case(bug=379, expected_failure="expected (at most|responses within)"),
+    Case(bug=379, flags="--hang", expected_failure="expected "),
+]
 RESOURCES = Resources(seconds=60, cores=4)
 MAX_TEMPORARY_MIB = 64
 TIMEOUT_SECONDS = 20

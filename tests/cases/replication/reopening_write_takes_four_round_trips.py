@@ -8,7 +8,7 @@ import time
 from harness import BugFound, Case, Cluster, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 
-CASES = [Case(bug=401, expected_failure=".")]
+CASES = [Case(bug=401, expected_failure="expected 3 store round trips")]
 LATENCY_MS, EXPECTED_ROUND_TRIP_COUNT = 100, 3
 
 

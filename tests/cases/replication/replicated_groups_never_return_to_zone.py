@@ -12,7 +12,15 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BugFound, Case, Cluster, Resources, Server, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant, wait_for_members
 
-CASES = [Case(bug=369, expected_failure="."), Case(bug=369, flags="--restart", expected_failure=".")]
+CASES = [
+    Case(bug=369, expected_failure="replicated groups have two", intermittent="its trigger depends on timing"),
+    Case(
+        bug=369,
+        flags="--restart",
+        expected_failure="replicated groups have two",
+        intermittent="its trigger depends on timing",
+    ),
+]
 RESOURCES = Resources(seconds=120)
 TENANTS = [f"app{index}" for index in range(12)]
 ZONES = {f"s{index + 1}": f"zone{index % 3}" for index in range(6)}

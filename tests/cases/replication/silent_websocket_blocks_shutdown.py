@@ -12,7 +12,7 @@ import time
 from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import SERVER_FLAGS, create_tenant
 
-CASES = [Case(bug=395, expected_failure=".")]
+CASES = [Case(bug=395, expected_failure="shutdown exceeded", intermittent="its trigger depends on timing")]
 RESOURCES = Resources(seconds=80)
 CLIENT_PROGRAM = """
 const client = require("@libsql/client").createClient({ url: process.argv[1] });

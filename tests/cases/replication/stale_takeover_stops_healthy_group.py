@@ -13,7 +13,19 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, 
 from support.cluster import SERVER_FLAGS, create_tenant
 from support.sql import try_sql
 
-CASES = [Case(bug=428, expected_failure="."), Case(bug=428, flags="--store-up", expected_failure=".")]
+CASES = [
+    Case(
+        bug=428,
+        expected_failure="expected the (healthy owner|group to go on)",
+        intermittent="its trigger depends on timing",
+    ),
+    Case(
+        bug=428,
+        flags="--store-up",
+        expected_failure="expected the (healthy owner|group to go on)",
+        intermittent="its trigger depends on timing",
+    ),
+]
 RESOURCES = Resources(seconds=90)
 OBSERVATION_SECONDS = 15
 

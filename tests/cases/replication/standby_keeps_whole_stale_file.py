@@ -12,7 +12,15 @@ from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, import_database
 from support.cold_tenant import build_series
 
-CASES = [Case(bug=383, expected_failure="."), Case(bug=383, flags="--update", expected_failure=".")]
+CASES = [
+    Case(bug=383, expected_failure="the standby's files take", intermittent="its trigger depends on timing"),
+    Case(
+        bug=383,
+        flags="--update",
+        expected_failure="the standby's files take",
+        intermittent="its trigger depends on timing",
+    ),
+]
 RESOURCES = Resources(seconds=130, cores=0.5, memory_gib=2)
 
 ROW_COUNT = 50_000  # one row on each page
