@@ -5,6 +5,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The main job
 
 - [The targets and their figures](targets.md)
+- [What the fixes of bugs 285 to 437 cost](cost-of-fixes.md)
 - [A main benchmark whose inputs do not decide its result](main-benchmark.md)
 - [Benchmark data that needs no reference copy](benchmark-data.md)
 - [600 servers under the main benchmark](fleet.md)

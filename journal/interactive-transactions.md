@@ -43,8 +43,7 @@ result. A review found it; neither the simulation nor the fault harness sends su
 
 - A query outside a transaction, as SQLAlchemy sends by default. It holds no lock. Its answer is final, so it would have to be the
   same on every state in between: a follower may already have revealed one of them.
-- For the same reason, a transaction that fails may have read a value that one commit had changed and a lost one had changed back,
-  after a follower revealed the first. That needs a follower that has read the log ahead of its owner.
+- A transaction whose result differs on any state in between, for the same reason ([bug 297](bugs/297-transaction-reads-stale-value.md)).
 - `INSERT ... SELECT`, an `INSERT` without a column list, and a multi-row one with `NULL` ids, behind another insert into that table.
 - Results with `random()` or a time that has moved on; transactions with a pragma, a schema change, over 1 MiB or about 10 ms of
   statements; and connections with temporary objects or a setting other than `foreign_keys`.
