@@ -23,9 +23,10 @@ pagefill stops a run by failing a read or by an interrupt, thousands of times a 
 - **Faults** are recorded by the VFS, the allocator and the progress handler, in a variable of the thread.
 - **No virtual table:** if the schema has one, a statement is first compiled with `SQLITE_PREPARE_NO_VTAB`, and the result is cached. SQLite then follows views, triggers and foreign key actions itself. `rtreecheck()` is the one function that runs SQL, and the authorizer reports it. A schema without virtual tables needs no such compilation.
 - **No schema load:** the file's schema version equals that of the last complete load, both before the statement and after a fault.
+- **A schema change** is whatever the authorizer reports as one, so also a nested `CREATE TABLE` (bug 441). After failed or undone work that is not plain, `SQLITE_DBSTATUS_SCHEMA_USED` shows whether SQLite has dropped the schema, which then counts as not loaded.
 - Other work makes an abortable run end before it starts, which costs no connection.
 
-A stream's reset is `PRAGMA writable_schema = RESET`. It has two traps. It clears the flag by which SQLite drops an uncommitted schema at a rollback, so the session does that itself. And a full-text table's old instance keeps its pending terms, so a savepoint flushes them first.
+A stream's reset is `PRAGMA writable_schema = RESET`. It has two traps. It clears the flag by which SQLite drops an uncommitted schema at a rollback, so the session does that itself. And a full-text table's old instance keeps its pending terms, so a savepoint flushes them first, and the counters are restored afterwards (bug 442).
 
 An aborted run now loses its cached pages, so its repetition read them again, and the profile counted both. On a loaded machine `standby_follows_its_cache_percent` then failed 20 of 24 runs, against 0 of 12 on `0059abb1`: a few pages that seemed reused displaced a whole table. An aborted run's reads no longer count.
 

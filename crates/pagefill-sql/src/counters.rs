@@ -227,6 +227,17 @@ impl Executor {
             .set_counters(&self.connection, counters);
     }
 
+    /// Calls `run`, and hides its effect on the counters from the stream and from the running statement.
+    pub fn preserve_counters<T>(&self, run: impl FnOnce() -> T) -> T {
+        let counters = self.get_counters();
+        let result = run();
+        let mut offsets = self.counter_offsets.lock();
+        let refused_count = offsets.refused_count;
+        offsets.set_counters(&self.connection, counters);
+        offsets.refused_count = refused_count;
+        result
+    }
+
     /// Calls `run`, which runs a statement of `kind`. If that is a write that `changes()` has aborted,
     /// gives the connection the stream's count, or one that stands for an unset count, and calls `run` again.
     pub fn run_with_exact_changes<T>(
@@ -238,10 +249,13 @@ impl Executor {
             return run(self);
         }
         let counters = self.get_counters();
+        // A reset before the statement can overwrite the connection's count.
+        let is_count_exact = counters.change_count == self.connection.changes()
+            && !self.sandbox.lock().recovery.needs_reset;
         let (counts, to_refusal): (_, fn(u64) -> _) =
             match !counters.has_written() && self.sandbox.lock().requires_set_counters() {
                 true => (&UNSET_COUNTS[..], |count| Some(RefusedCount::Unset(count))),
-                false if counters.change_count == self.connection.changes() => return run(self),
+                false if is_count_exact => return run(self),
                 false => (&[counters.change_count][..], |_| None),
             };
         let has_pending_deferral = self.has_pending_deferral()?;

@@ -177,7 +177,7 @@ impl Sandbox {
     /// `names` are the two that SQLite documents for `action`, and then that of the database.
     fn authorize(&mut self, action: c_int, names: [Option<&str>; 3]) -> c_int {
         (self.table_writes).record_action(action, [names[0], names[1]]);
-        self.recovery.record_action(action, [names[0], names[1]]);
+        (self.recovery).record_action(action, [names[0], names[1]], self.activity);
         match (action, names) {
             _ if self.activity == Activity::Internal => {}
             // VACUUM attaches an anonymous temporary database; VACUUM INTO attaches a named file.

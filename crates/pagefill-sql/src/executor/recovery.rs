@@ -60,7 +60,8 @@ pub(crate) struct RecoveryState {
     pub has_undone_work: bool,
     /// Whether the running statement went on after a fault.
     has_ignored_fault: bool,
-    needs_reset: bool,
+    /// Whether the next statement first calls [`Executor::reset_caches`].
+    pub needs_reset: bool,
     /// Whether the connection must serve no other stream.
     pub is_retired: bool,
     /// Whether it must not even serve its own.
@@ -71,8 +72,20 @@ pub(crate) struct RecoveryState {
 
 impl RecoveryState {
     /// `action` is a code of SQLite's authorizer, and `names` are its first two arguments.
-    pub fn record_action(&mut self, action: c_int, names: [Option<&str>; 2]) {
+    pub fn record_action(&mut self, action: c_int, names: [Option<&str>; 2], activity: Activity) {
         match (action, names) {
+            // Any statement can run a nested one that changes the schema, as FTS3's `merge` does.
+            (
+                ffi::SQLITE_CREATE_INDEX..=ffi::SQLITE_CREATE_VIEW
+                | ffi::SQLITE_DROP_INDEX..=ffi::SQLITE_DROP_VIEW
+                | ffi::SQLITE_CREATE_VTABLE
+                | ffi::SQLITE_DROP_VTABLE
+                | ffi::SQLITE_ALTER_TABLE,
+                _,
+            ) if activity != Activity::Describe => {
+                self.begin_schema_write();
+                self.changes_connection = true;
+            }
             (ffi::SQLITE_FUNCTION, [_, Some("rtreecheck")]) => self.has_nested_statement = true,
             (ffi::SQLITE_ANALYZE, _)
             | (
@@ -192,6 +205,22 @@ impl Executor {
         loaded_version.is_some() && loaded_version == self.read_schema_version()
     }
 
+    /// Asks SQLite whether it has dropped the parsed schema. Takes time linear in the schema's size.
+    fn has_dropped_schema(&self) -> bool {
+        let (mut byte_count, mut peak_byte_count) = (0, 0);
+        // SAFETY: the handle is valid, only this thread uses it, and both pointers outlive the call.
+        unsafe {
+            ffi::sqlite3_db_status(
+                self.connection.handle(),
+                ffi::SQLITE_DBSTATUS_SCHEMA_USED,
+                &mut byte_count,
+                &mut peak_byte_count,
+                0,
+            )
+        };
+        byte_count == 0
+    }
+
     fn read_schema_version(&self) -> Option<u32> {
         self.schema_source.as_ref()?.lock().get_version(false)
     }
@@ -280,6 +309,7 @@ impl Executor {
             if sandbox.should_stop.is_some() || !std::mem::take(&mut sandbox.recovery.needs_reset) {
                 return Ok(());
             }
+            sandbox.recovery.loaded_version = None;
             sandbox.activity
         };
         self.checked_schema_version.set(None);
@@ -287,7 +317,8 @@ impl Executor {
         let result = (|| {
             if self.connection.transaction_state(None::<&str>)? == TransactionState::Write {
                 // A full-text table writes its pending terms, which its next instance would not see.
-                self.run_internal_sql("SAVEPOINT pagefill_flush; RELEASE pagefill_flush")
+                let sql = "SAVEPOINT pagefill_flush; RELEASE pagefill_flush";
+                self.preserve_counters(|| self.run_internal_sql(sql))
                     .inspect_err(|_| _ = self.roll_back_connection())?;
             }
             self.run_internal_sql("PRAGMA writable_schema = RESET")
@@ -343,6 +374,10 @@ impl Executor {
         if harmful_fault.is_some() || has_failed_change || (recovery.has_schema_write && is_undone)
         {
             recovery.retire_connection();
+        }
+        // The next statement would then parse the schema, so it is not plain.
+        if recovery.has_complex_work && (is_undone || error.is_some()) {
+            (recovery.loaded_version).take_if(|_| self.has_dropped_schema());
         }
         // SQLite may have rolled back in a nested statement, and then have changed pages without a journal.
         let has_ignored_fault = std::mem::take(&mut recovery.has_ignored_fault);

@@ -58,17 +58,21 @@ async fn abortable_run_ends_before_any_statement_that_is_not_plain() {
         let statements = PLAIN_STATEMENTS.iter().chain(OTHER_STATEMENTS);
         for (sql, is_inline) in statements.flat_map(|sql| [(*sql, false), (*sql, true)]) {
             tenant.restore_state();
+            // An inline run also ends at a page that is only on the disk, and at the first allocation
+            // of the page cache. VACUUM puts every page in memory, and the probe makes that allocation.
+            tenant.run_stream(&["VACUUM"]);
             let mut connection = tenant.connect();
+            tenant.execute(&mut connection, &PROBES[..1]);
             match is_inline {
                 true => connection.allow_inline_run(HOUR),
                 false => connection.allow_abort(),
             }
             let is_discarded = tenant.execute(&mut connection, &[sql]).is_discarded;
-            match PLAIN_STATEMENTS.contains(&sql) || sql.contains("foreign_keys") {
-                // An inline run also ends at a large allocation, or at a page that is only on the disk.
-                true => assert!(!is_discarded || is_inline, "{sql}"),
-                false => assert!(is_discarded, "{sql}"),
-            }
+            let is_plain = PLAIN_STATEMENTS.contains(&sql) || sql.contains("foreign_keys");
+            // An ephemeral table allocates a page cache of its own.
+            let has_ephemeral_table = sql.contains("ORDER BY") || sql.contains("RETURNING");
+            let expected = !is_plain || (is_inline && has_ephemeral_table);
+            assert_eq!(is_discarded, expected, "is_inline={is_inline}: {sql}");
             tenant.database.release_connection(connection);
             assert!(tenant.has_idle_connection(), "{sql}");
         }
@@ -170,6 +174,60 @@ async fn failed_schema_change_keeps_its_transaction_and_leaves_no_schema() {
             answers[0].as_ref().unwrap().contains("\"ok\""),
             "{answers:?}"
         );
+    })
+    .await
+}
+
+/// Bug 441.
+#[tokio::test(flavor = "multi_thread")]
+async fn undone_nested_schema_change_retires_the_connection() {
+    run_on_tenant(|tenant| {
+        const MERGE: &str = "INSERT INTO letters (letters) VALUES ('merge=8,2')";
+        const FAILING_MERGE: &str = "INSERT INTO letters (letters) VALUES ('merge=8,2'), ('bad')";
+        for (statements, is_reused) in [
+            (&["BEGIN", FAILING_MERGE, "COMMIT"][..], false),
+            (&[FAILING_MERGE], false),
+            (&["BEGIN", MERGE, "ROLLBACK"], false),
+            (&["SAVEPOINT a", MERGE, "ROLLBACK TO a; RELEASE a"], false),
+            (&["BEGIN", MERGE], false),
+            (&[MERGE], true),
+            // Connecting a virtual table is no schema change.
+            (&["BEGIN", "DELETE FROM letters", "ROLLBACK"], true),
+        ] {
+            tenant.restore_state();
+            tenant.run_stream(statements);
+            assert_eq!(tenant.has_idle_connection(), is_reused, "{statements:?}");
+        }
+    })
+    .await
+}
+
+/// Bug 442.
+#[tokio::test(flavor = "multi_thread")]
+async fn schema_reset_preserves_the_counters() {
+    run_on_tenant(|tenant| {
+        const COUNTERS: &str = "changes(), total_changes(), last_insert_rowid()";
+        let (read, write) = (
+            format!("SELECT {COUNTERS}"),
+            format!("INSERT INTO users (fax, email, balance) VALUES ({COUNTERS}) RETURNING fax"),
+        );
+        for (sql, expected_sql) in [(&read, read.as_str()), (&write, "SELECT changes()")] {
+            let answers = tenant.run_stream(&[
+                "BEGIN; INSERT INTO pages VALUES ('pending')",
+                "INSERT INTO users (email) VALUES ('a'), ('b'), ('c')",
+                expected_sql,
+                "ALTER TABLE users ADD COLUMN email",
+                sql,
+            ]);
+            assert_eq!(
+                list_codes(&answers),
+                ["OK", "OK", "OK", "SQLITE_ERROR", "OK"]
+            );
+            // An answer ends with its statement's count of changes.
+            let [expected_rows, rows] =
+                [2, 4].map(|index| answers[index].as_ref().unwrap().rsplit_once(' ').unwrap().0);
+            assert_eq!(rows, expected_rows, "{sql}");
+        }
     })
     .await
 }

@@ -13,6 +13,9 @@ pub const SCHEMA: &str = "
     CREATE VIRTUAL TABLE places USING rtree (id, low, high, +name);
     CREATE VIRTUAL TABLE documents USING fts5 (title, body);
     CREATE VIRTUAL TABLE pages USING fts4 (body);
+    CREATE VIRTUAL TABLE letters USING fts3 (body);
+    INSERT INTO letters VALUES ('first');
+    INSERT INTO letters VALUES ('second');
     CREATE VIEW place_names AS SELECT id, name FROM places;
     CREATE TABLE posts (body);
     CREATE TRIGGER index_posts AFTER INSERT ON posts
@@ -48,6 +51,10 @@ pub const OTHER_STATEMENTS: &[&str] = &[
     "INSERT INTO posts VALUES ('text')",
     "SELECT rowid FROM pages WHERE pages MATCH 'user2'",
     "UPDATE pages SET body = 'changed' WHERE rowid = 2",
+    "INSERT INTO letters (letters) VALUES ('automerge=2')",
+    "INSERT INTO letters (letters) VALUES ('merge=8,2')",
+    "INSERT INTO letters (letters) VALUES ('optimize'), ('rebuild'), ('integrity-check')",
+    "BEGIN; INSERT INTO letters (letters) VALUES ('automerge=2'); ROLLBACK",
     "SELECT value FROM json_each('[1, 2]')",
     "SELECT count(*) FROM dbstat WHERE name = 'tags'",
     "EXPLAIN QUERY PLAN DROP TABLE IF EXISTS places",
@@ -84,4 +91,5 @@ pub const PROBES: &[&str] = &[
     "DELETE FROM places WHERE id = 7",
     "DELETE FROM documents WHERE rowid = 1",
     "INSERT INTO tags VALUES ('probe', 1) RETURNING *",
+    "SELECT * FROM letters_stat",
 ];

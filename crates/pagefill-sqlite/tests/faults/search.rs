@@ -51,7 +51,7 @@ struct Effect {
 type Sequel = (Vec<Answer>, Vec<u64>);
 
 fn may_change_schema(sql: &str) -> bool {
-    (["CREATE", "ALTER", "DROP", "VACUUM"].iter()).any(|keyword| sql.contains(keyword))
+    (["CREATE", "ALTER", "DROP", "VACUUM", "merge="].iter()).any(|keyword| sql.contains(keyword))
 }
 
 struct Search<'a> {
