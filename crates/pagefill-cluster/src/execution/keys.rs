@@ -395,8 +395,8 @@ impl Executor {
                 Decision::Conclude(outcome) => {
                     let lock = create_lock();
                     if outcome == KeyOutcome::NotApplied {
-                        let stream_ids = [pipeline.baton.get_stream_id(), stream_id].into_iter();
-                        let connections = sessions.streams.take_streams(stream_ids.flatten());
+                        let connections =
+                            (sessions.streams).take_settled_streams(&pipeline.baton, stream_id);
                         run_blocking(move || drop(connections)).await;
                         if owner.stepped_down.is_cancelled() {
                             return Err(GateError::SteppedDown);

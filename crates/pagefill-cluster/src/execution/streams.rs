@@ -220,11 +220,22 @@ impl Streams {
         stream.response.clone()
     }
 
-    /// Removes those of `stream_ids` that are suspended. Dropping them rolls back.
-    pub fn take_streams(&self, stream_ids: impl IntoIterator<Item = RequestId>) -> Vec<Connection> {
+    /// Removes the streams of a request that is settled as not applied. Dropping them rolls back.
+    ///
+    /// Outside a transaction, the stream of `baton` stays: the request has not changed it, and its
+    /// client continues with that baton. `response_stream_id` is that of a response that no client has.
+    pub fn take_settled_streams(
+        &self,
+        baton: &Baton,
+        response_stream_id: Option<RequestId>,
+    ) -> Vec<Connection> {
         let mut streams = self.suspended.lock();
-        (stream_ids
+        let baton_stream_id = baton
+            .get_stream_id()
+            .filter(|id| (streams.get(id)).is_some_and(|stream| is_unfinished(&stream.connection)));
+        ([baton_stream_id, response_stream_id]
             .into_iter()
+            .flatten()
             .filter_map(|id| Some(streams.remove(&id)?.connection.into_inner())))
         .collect()
     }

@@ -361,6 +361,25 @@ async fn settlement_releases_the_write_lock_and_fences_a_late_commit() {
     }
 }
 
+/// Bug 408.
+#[tokio::test(start_paused = true)]
+async fn settlement_keeps_a_stream_outside_a_transaction() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let create_request =
+        |sql, response: &Value| KeyedRequest::new_timed(&cluster, 0, sql).in_stream(response);
+    let create_table = create_request("CREATE TEMP TABLE selection (id)", &Value::Null);
+    let response = create_table.send(&cluster, 0, First).await.unwrap();
+    let cancelled = create_request("SELECT 1", &response);
+    // The late copy must not use up the baton.
+    for kind in [Settle, First] {
+        let result = cancelled.send(&cluster, 1, kind).await;
+        assert_eq!(result, Err(ErrorKind::NotApplied));
+    }
+    let query = create_request("SELECT * FROM selection", &response);
+    let response = query.send(&cluster, 0, First).await.unwrap();
+    assert_eq!(response["results"][0]["type"], "ok", "{response}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn peers_confirm_reads_while_the_owner_runs_timed_writes() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
