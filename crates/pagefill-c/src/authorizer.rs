@@ -1,11 +1,18 @@
 //! Asks the program's authorizer about a statement, by compiling it on an empty local copy of the
 //! tenant's schema. SQLite itself then reports each action, those of views and triggers included.
 
-use std::ffi::{CString, c_char, c_int, c_void};
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys as ffi;
-use pagefill_client::Row;
+use pagefill_client::{Row, Statement, Value};
+use pagefill_hrana::lexer::{
+    ParsedStatement, StatementKind, is_any_keyword, locate_tokens, split_tokens,
+    starts_with_keywords,
+};
+use pagefill_hrana::pragma::{PragmaKind, classify_pragma};
 
 use crate::error::{Error, Result};
 use crate::handle::open_memory_database;
@@ -17,17 +24,37 @@ const VERSION_SQL: &str = "SELECT (SELECT schema_version FROM pragma_schema_vers
                            FROM main.sqlite_schema";
 const FUNCTION_SQL: &str =
     "SELECT name, narg, type = 's' FROM pragma_function_list WHERE NOT builtin";
-/// A virtual table creates its own shadow tables, so it precedes them.
+/// Each definition, with the stage in which it is created. A virtual table can take its columns from
+/// a table or a view, even one named like its `_content` table, and creates its own shadow tables.
 const SCHEMA_SQL: &str = "
-    SELECT iif(name = 'sqlite_stat1', 'ANALYZE sqlite_schema', sql) FROM (
+    WITH objects AS (
         SELECT 0 AS is_temporary, rowid AS position, * FROM main.sqlite_schema
         UNION ALL SELECT 1, rowid, type, name, tbl_name, rootpage,
             CASE WHEN type = 'index' THEN sql
                 WHEN sql LIKE 'CREATE VIRTUAL TABLE %' THEN 'CREATE VIRTUAL TABLE temp.' || substr(sql, 22)
                 ELSE 'CREATE TEMP' || substr(sql, 7) END
-        FROM temp.sqlite_schema)
-    WHERE sql LIKE 'CREATE %'
-    ORDER BY is_temporary, type IN ('index', 'trigger'), rootpage != 0, position";
+        FROM temp.sqlite_schema),
+    modules AS (SELECT name FROM objects WHERE type = 'table' AND rootpage = 0)
+    SELECT sql, is_temporary, CASE
+        WHEN type IN ('index', 'trigger') THEN 4
+        WHEN type = 'view' THEN 0
+        WHEN rootpage = 0 THEN 1
+        WHEN name IN (SELECT name || '_content' FROM modules) THEN 2
+        WHEN name IN (SELECT name || '_' || column1 FROM modules, (VALUES ('config'), ('data'), ('docsize'),
+            ('idx'), ('node'), ('parent'), ('rowid'), ('segdir'), ('segments'), ('stat'))) THEN 3
+        ELSE 0 END AS stage
+    FROM objects WHERE sql LIKE 'CREATE %' ORDER BY is_temporary, stage, position";
+/// An invalid JSON path, which the error of a failed guard quotes.
+const STALE_SCHEMA_MARKER: &str = "pagefill: the schema changed after the authorization";
+/// Ends the statements by which a dump edits the schema table.
+const DUMP_COMMENT: &str = " /* dump */";
+
+#[derive(PartialEq, Eq, Hash)]
+struct Definition {
+    sql: String,
+    is_temporary: bool,
+    stage: i64,
+}
 
 type Text = *const c_char;
 pub type AuthorizerCallback =
@@ -40,6 +67,10 @@ pub struct Authorizer {
     database: *mut ffi::sqlite3,
     /// The result of [`VERSION_SQL`] before the copy was made.
     version: Option<String>,
+    /// The objects of the copy, unless a script has changed it.
+    definitions: Option<HashSet<Definition>>,
+    /// The result of [`FUNCTION_SQL`], or empty.
+    functions: Vec<Row>,
     /// Whether the callback has returned `SQLITE_IGNORE` for the current statement.
     has_ignored_action: bool,
 }
@@ -55,14 +86,19 @@ unsafe extern "C" fn forward_action(
     // SAFETY: `authorize_statement` has registered its authorizer, and the program the callback.
     let (authorizer, code) = unsafe {
         let authorizer = &mut *authorizer.cast::<Authorizer>();
-        let code = (authorizer.callback)(
-            authorizer.data,
-            action,
-            first_name,
-            second_name,
-            schema,
-            accessor,
-        );
+        let (callback, data) = (authorizer.callback, authorizer.data);
+        let mut code = callback(data, action, first_name, second_name, schema, accessor);
+        // SQLite reports the pragma of a table-valued function only when the statement runs.
+        if (code, action) == (ffi::SQLITE_OK, ffi::SQLITE_READ)
+            && !first_name.is_null()
+            && let Ok(table) = CStr::from_ptr(first_name).to_str()
+            && let Some((prefix, name)) = table.split_once('_')
+            && prefix.eq_ignore_ascii_case("pragma")
+            && let (name, PragmaKind::Read | PragmaKind::Write) = classify_pragma(name, false)
+        {
+            let (name, null) = (CString::new(name).unwrap_or_default(), ptr::null());
+            code = callback(data, ffi::SQLITE_PRAGMA, name.as_ptr(), null, null, null);
+        }
         (authorizer, code)
     };
     authorizer.has_ignored_action |= code == ffi::SQLITE_IGNORE;
@@ -81,6 +117,30 @@ unsafe extern "C" fn skip_call(
 }
 unsafe extern "C" fn skip_result(_: *mut ffi::sqlite3_context) {}
 
+/// Returns whether `error` is that of [`Authorizer::create_guard`]'s query.
+pub fn is_stale_schema(error: &Error) -> bool {
+    error.get_message().contains(STALE_SCHEMA_MARKER)
+}
+
+/// Returns a statement of stock SQLite with the actions of `statement`, which can be in the server's dialect.
+fn translate_statement<'a>(statement: &ParsedStatement<'a>) -> Cow<'a, str> {
+    if statement.kind == StatementKind::BeginReadOnly {
+        return "BEGIN".into();
+    }
+    if starts_with_keywords(statement.sql, &["ALTER", "TABLE"]) {
+        let tokens = Vec::from_iter(split_tokens(statement.sql).skip(2));
+        let name_length = if tokens.get(1) == Some(&".") { 3 } else { 1 };
+        if let Some((table, [alter, keyword, column, to, _, ..])) =
+            tokens.split_at_checked(name_length)
+            && starts_with_keywords(&[*alter, keyword, to].join(" "), &["ALTER", "COLUMN", "TO"])
+        {
+            let table = table.join(" ");
+            return format!("ALTER TABLE {table} RENAME COLUMN {column} TO {column}").into();
+        }
+    }
+    statement.sql.into()
+}
+
 impl Authorizer {
     pub fn new(callback: AuthorizerCallback, data: *mut c_void) -> Self {
         Self {
@@ -88,6 +148,8 @@ impl Authorizer {
             data,
             database: ptr::null_mut(),
             version: None,
+            definitions: None,
+            functions: Vec::new(),
             has_ignored_action: false,
         }
     }
@@ -97,21 +159,121 @@ impl Authorizer {
         self.version = None;
     }
 
-    /// Copies the schema again if it has changed. `query` runs SQL on the tenant.
+    pub fn has_schema(&self) -> bool {
+        self.version.is_some()
+    }
+
+    /// Returns a query that fails unless the tenant has the schema of the copy.
+    pub fn create_guard(&self) -> Statement {
+        let version = self.version.clone().unwrap_or_default();
+        let path = format!("iif(({VERSION_SQL}) = ?, '$', '{STALE_SCHEMA_MARKER}')");
+        Statement::new(
+            &format!("SELECT json_extract('0', {path})"),
+            vec![Value::Text { value: version }],
+        )
+    }
+
+    /// Copies the schema again if it has changed, and returns whether it has. `query` runs SQL on the tenant.
     pub fn refresh_schema(
         &mut self,
         mut query: impl FnMut(&str) -> Result<Vec<Row>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let version = query(VERSION_SQL)?
             .first()
             .map(|row| row.get(0))
             .transpose()?;
         if version == self.version {
-            return Ok(());
+            return Ok(false);
         }
-        let (functions, objects) = (query(FUNCTION_SQL)?, query(SCHEMA_SQL)?);
-        self.reset_schema()?;
-        for row in functions {
+        if self.functions.is_empty() {
+            self.functions = query(FUNCTION_SQL)?;
+        }
+        let read_definition = |row: &Row| {
+            let (sql, is_temporary, stage) = (row.get(0)?, row.get(1)?, row.get(2)?);
+            Ok(Definition {
+                sql,
+                is_temporary,
+                stage,
+            })
+        };
+        let definitions: Vec<_> = query(SCHEMA_SQL)?
+            .iter()
+            .map(read_definition)
+            .collect::<Result<_>>()?;
+        // New objects are added to the copy, unless a temporary table could hide the table of one.
+        let can_extend = |old: &HashSet<Definition>| {
+            let is_retained = |new: &&Definition| !new.is_temporary && old.contains(new);
+            definitions.iter().filter(is_retained).count() == old.len()
+        };
+        let old_definitions = self
+            .definitions
+            .take()
+            .filter(can_extend)
+            .unwrap_or_default();
+        if old_definitions.is_empty() {
+            self.reset_schema()?;
+        }
+        // This permits the names of SQLite's own tables.
+        self.set_option(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true);
+        let mut pending = Vec::new();
+        for stage in definitions.chunk_by(|first, second| first.stage == second.stage) {
+            pending.extend(stage.iter().filter(|new| !old_definitions.contains(new)));
+            // Shadow tables exist already. Without any other table, its statements fail.
+            pending.retain(|definition| !self.execute_locally(&definition.sql));
+        }
+        (self.version, self.definitions) = (version, Some(HashSet::from_iter(definitions)));
+        Ok(true)
+    }
+
+    fn set_option(&self, option: c_int, is_enabled: bool) {
+        // SAFETY: the database is open.
+        unsafe { configure_option(self.database, option, is_enabled.into()) };
+    }
+
+    /// Returns whether `sql` has succeeded on the copy.
+    fn execute_locally(&self, sql: &str) -> bool {
+        // SAFETY: the database is open.
+        unsafe {
+            prepare_statement(self.database, sql).is_ok_and(|statement| {
+                ffi::sqlite3_step(statement);
+                ffi::sqlite3_finalize(statement) == ffi::SQLITE_OK
+            })
+        }
+    }
+
+    /// Gives the copy the schema that the authorized `statement` will leave. Returns false if only the
+    /// server can tell how the following statements compile.
+    pub fn apply_statement(&mut self, statement: &ParsedStatement) -> bool {
+        let has_keyword = |keywords: &[&str]| {
+            (locate_tokens(statement.sql).skip(1))
+                .any(|token| token.depth == 0 && is_any_keyword(token.text, keywords))
+        };
+        match statement.kind {
+            StatementKind::RollbackTo
+            | StatementKind::Pragma {
+                kind: PragmaKind::Setting,
+                ..
+            } => false,
+            // Only the server's ANALYZE creates `sqlite_stat4`.
+            StatementKind::SchemaWrite if starts_with_keywords(statement.sql, &["ANALYZE"]) => {
+                false
+            }
+            // A query must not run here, and a renaming depends on the server's settings.
+            StatementKind::SchemaWrite
+                if has_keyword(&["TABLE"]) && has_keyword(&["AS", "ALTER", "RENAME"]) =>
+            {
+                false
+            }
+            StatementKind::SchemaWrite => {
+                (self.version, self.definitions) = (None, None);
+                self.execute_locally(statement.sql)
+            }
+            _ => !statement.is_full_rollback(),
+        }
+    }
+
+    fn define_functions(&self) -> Result<()> {
+        for row in &self.functions {
             let name = CString::new(row.get::<String>(0)?).unwrap_or_default();
             let (count, is_scalar) = (row.get(1)?, row.get(2)?);
             let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
@@ -129,17 +291,6 @@ impl Authorizer {
                 }
             };
         }
-        for row in objects {
-            // Shadow tables and SQLite's own exist already. Without any other table, its statements fail.
-            // SAFETY: the database is open.
-            unsafe {
-                if let Ok(statement) = prepare_statement(self.database, &row.get::<String>(0)?) {
-                    ffi::sqlite3_step(statement);
-                    ffi::sqlite3_finalize(statement);
-                }
-            }
-        }
-        self.version = version;
         Ok(())
     }
 
@@ -151,24 +302,27 @@ impl Authorizer {
             open_memory_database(&mut self.database, 0)?;
             ffi::sqlite3_set_authorizer(self.database, None, ptr::null_mut());
         }
-        Ok(())
+        self.define_functions()
     }
 
-    pub fn authorize_statement(&mut self, sql: &str, has_foreign_keys: bool) -> Result<()> {
+    pub fn authorize_statement(
+        &mut self,
+        statement: &ParsedStatement,
+        has_foreign_keys: bool,
+    ) -> Result<()> {
         if self.database.is_null() {
             self.reset_schema()?;
         }
         let database = self.database;
         self.has_ignored_action = false;
+        self.set_option(ffi::SQLITE_DBCONFIG_ENABLE_FKEY, has_foreign_keys);
+        // The server checks what such a statement changes.
+        let is_from_dump = statement.sql.ends_with(DUMP_COMMENT);
+        self.set_option(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_from_dump);
         // SAFETY: the database is open, and only `forward_action` uses `self` during the compilation.
         unsafe {
-            configure_option(
-                database,
-                ffi::SQLITE_DBCONFIG_ENABLE_FKEY,
-                has_foreign_keys.into(),
-            );
             ffi::sqlite3_set_authorizer(database, Some(forward_action), ptr::from_mut(self).cast());
-            let result = prepare_statement(database, sql);
+            let result = prepare_statement(database, &translate_statement(statement));
             ffi::sqlite3_set_authorizer(database, None, ptr::null_mut());
             ffi::sqlite3_finalize(result?);
         }

@@ -7,13 +7,13 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use libsqlite3_sys as ffi;
-use pagefill_client::{Description, QueryResult, Value};
+use pagefill_client::{Description, QueryResult, Statement, Value};
 use pagefill_hrana::lexer::{
     ParsedStatement, StatementKind, is_any_keyword, parse_statements, split_tokens,
 };
 use pagefill_hrana::pragma::PragmaKind;
 
-use crate::authorizer::Authorizer;
+use crate::authorizer::{Authorizer, is_stale_schema};
 use crate::definitions::Definitions;
 use crate::error::{Error, Result};
 use crate::executor::Executor;
@@ -26,6 +26,8 @@ use crate::quoting::{requote_names, restore_names};
 const MAX_DESCRIPTION_COUNT: usize = 2048;
 /// Longer statements are rarely repeated.
 const MAX_CACHED_SQL_BYTES: usize = 16 << 10;
+/// SQLite's `SQLITE_MAX_SCHEMA_RETRY`.
+const MAX_SCHEMA_RETRY_COUNT: usize = 50;
 pub const COMMIT_HOOK: &str = "a commit hook";
 
 pub struct Connection {
@@ -52,7 +54,8 @@ pub struct Connection {
     pub handlers: Handlers,
     options: Options,
     authorizer: Option<Authorizer>,
-    /// The number of authorizers that were set. As in SQLite, each checks prepared statements again.
+    /// The number of authorizers that were set, and of changes to their schemas. As in SQLite, prepared
+    /// statements are checked again after each.
     authorizer_count: u64,
     /// The error of the COMMIT that has ended a lost transaction, until a ROLLBACK or the next transaction.
     commit_error: Option<Error>,
@@ -60,6 +63,10 @@ pub struct Connection {
 
 fn may_wait_for_lock(kind: StatementKind) -> bool {
     kind.is_write() || kind == StatementKind::BeginWrite
+}
+
+fn uses_schema(kind: StatementKind) -> bool {
+    !kind.is_transaction_control() && !matches!(kind, StatementKind::Pragma { .. })
 }
 
 fn is_rollback(statement: &ParsedStatement) -> bool {
@@ -108,20 +115,102 @@ impl Connection {
         self.authorizer_count
     }
 
-    pub fn authorize_statement(&mut self, statement: &ParsedStatement) -> Result<()> {
+    /// Returns whether the authorizer's copy of the schema has changed.
+    fn refresh_schema(&mut self) -> Result<bool> {
         self.check_process()?;
+        let Some(authorizer) = &mut self.authorizer else {
+            return Ok(false);
+        };
+        let query = |sql: &str| Ok(self.executor.block_on(self.remote.execute(sql, ()))?.rows);
+        let has_changed = authorizer.refresh_schema(query)?;
+        self.authorizer_count += u64::from(has_changed);
+        Ok(has_changed)
+    }
+
+    fn authorize_locally(&mut self, statement: &ParsedStatement) -> Result<()> {
         let Some(authorizer) = &mut self.authorizer else {
             return Ok(());
         };
-        let kind = statement.kind;
-        if !kind.is_transaction_control() && !matches!(kind, StatementKind::Pragma { .. }) {
-            let query = |sql: &str| Ok(self.executor.block_on(self.remote.execute(sql, ()))?.rows);
-            authorizer.refresh_schema(query)?;
-        }
         let has_foreign_keys = self.options.is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
-        let authorize = || authorizer.authorize_statement(statement.sql, has_foreign_keys);
+        let authorize = || authorizer.authorize_statement(statement, has_foreign_keys);
         // SAFETY: `database` outlives the connection.
         unsafe { run_without_access(self.database, authorize) }
+    }
+
+    /// As in SQLite, a success can be one on an earlier schema, which the execution then detects.
+    pub fn authorize_statement(&mut self, statement: &ParsedStatement) -> Result<()> {
+        self.check_process()?;
+        let uses_schema = uses_schema(statement.kind);
+        if uses_schema && !self.authorizer.as_ref().is_none_or(Authorizer::has_schema) {
+            self.refresh_schema()?;
+        }
+        match self.authorize_locally(statement) {
+            Err(_) if uses_schema && self.refresh_schema()? => self.authorize_locally(statement),
+            result => result,
+        }
+    }
+
+    /// Authorizes the leading `statements` that can share one request. Returns their number, and the
+    /// error of the next if it has one.
+    pub fn authorize_script(&mut self, statements: &[ParsedStatement]) -> (usize, Result<()>) {
+        if self.authorizer.is_none() {
+            return (statements.len(), Ok(()));
+        }
+        let mut has_current_schema = false;
+        for (index, statement) in statements.iter().enumerate() {
+            if !has_current_schema && uses_schema(statement.kind) {
+                if let Err(error) = self.refresh_schema() {
+                    return (index, Err(error));
+                }
+                has_current_schema = true;
+            }
+            if let Err(error) = self.authorize_locally(statement) {
+                return (index, Err(error));
+            }
+            self.authorizer_count += u64::from(statement.kind == StatementKind::SchemaWrite);
+            let apply = |authorizer: &mut Authorizer| authorizer.apply_statement(statement);
+            if index + 1 < statements.len() && !self.authorizer.as_mut().is_some_and(apply) {
+                return (index + 1, Ok(()));
+            }
+        }
+        (statements.len(), Ok(()))
+    }
+
+    /// Runs `statement` if the authorizer permits it on the current schema. `authorizer_count` is
+    /// [`Self::get_authorizer_count`] at its last authorization.
+    pub fn execute_authorized_statement(
+        &mut self,
+        statement: &ParsedStatement,
+        arguments: Vec<Value>,
+        authorizer_count: &mut Option<u64>,
+    ) -> Result<QueryResult> {
+        if self.authorizer.is_none() {
+            return self.execute_statement(statement, arguments, None);
+        }
+        let has_guard = matches!(
+            statement.kind,
+            StatementKind::Read | StatementKind::RowWrite
+        );
+        if !has_guard && uses_schema(statement.kind) {
+            self.refresh_schema()?;
+        }
+        for _ in 0..MAX_SCHEMA_RETRY_COUNT {
+            if *authorizer_count != Some(self.authorizer_count) {
+                self.authorize_statement(statement)?;
+                *authorizer_count = Some(self.authorizer_count);
+            }
+            let guard =
+                (self.authorizer.as_ref().filter(|_| has_guard)).map(Authorizer::create_guard);
+            match self.execute_statement(statement, arguments.clone(), guard) {
+                // The statement's own error can quote the same text, and then the schema is unchanged.
+                Err(error) if is_stale_schema(&error) && self.refresh_schema()? => {}
+                result => return result,
+            }
+        }
+        Err(Error::new(
+            ffi::SQLITE_SCHEMA,
+            "database schema has changed",
+        ))
     }
 
     /// Returns the description, and whether it is new. Otherwise its columns may be outdated.
@@ -177,9 +266,7 @@ impl Connection {
 
     /// Returns whether `statement` needs a check on the schema that its predecessors in a script leave.
     pub fn needs_preparation(&self, statement: &ParsedStatement) -> bool {
-        self.authorizer.is_some()
-            || (statement.kind == StatementKind::SchemaWrite
-                && self.options.requires_names(statement))
+        statement.kind == StatementKind::SchemaWrite && self.options.requires_names(statement)
     }
 
     /// As in SQLite, a COMMIT that fails with a rollback has ended its transaction. Some frameworks send no
@@ -188,6 +275,7 @@ impl Connection {
         &mut self,
         statement: &ParsedStatement,
         arguments: Vec<Value>,
+        guard: Option<Statement>,
     ) -> Result<QueryResult> {
         let is_end = statement.kind == StatementKind::End;
         if self.is_in_transaction() {
@@ -199,7 +287,7 @@ impl Connection {
             self.commit_error = None;
             return Ok(QueryResult::default());
         }
-        let result = match self.send_statement(statement, arguments) {
+        let result = match self.send_statement(statement, arguments, guard) {
             Err(error) if is_end && self.remote.has_lost_transaction() => {
                 self.check_process()?;
                 self.executor.block_on(self.remote.rollback());
@@ -216,6 +304,7 @@ impl Connection {
         &mut self,
         statement: &ParsedStatement,
         arguments: Vec<Value>,
+        guard: Option<Statement>,
     ) -> Result<QueryResult> {
         let (kind, mut sql) = (statement.kind, self.get_checked_sql(statement));
         // The schema keeps the text of a definition, so that is only checked in the other form.
@@ -230,8 +319,16 @@ impl Connection {
                 || (self.is_in_transaction() && kind.is_write()),
             may_wait_for_lock: may_wait_for_lock(kind) && !self.is_read_only,
         };
-        let mut result =
-            (self.handlers).await_request(self.remote.execute(&sql, arguments), traits);
+        let request = async {
+            match guard {
+                Some(guard) => {
+                    let statement = Statement::new(&sql, arguments);
+                    self.remote.execute_with_guard(guard, statement).await
+                }
+                None => self.remote.execute(&sql, arguments).await,
+            }
+        };
+        let mut result = self.handlers.await_request(request, traits);
         if let (Ok(result), Cow::Owned(_)) = (&mut result, &sql) {
             let mut columns = result.columns.to_vec();
             restore_names(statement.sql, &mut columns);
@@ -395,6 +492,7 @@ impl Connection {
 
     fn invalidate_schema(&mut self) {
         self.descriptions.clear();
+        self.authorizer_count += 1;
         self.authorizer
             .iter_mut()
             .for_each(Authorizer::invalidate_schema);

@@ -24,6 +24,10 @@ impl Error {
         Self::new(ffi::SQLITE_ERROR, message)
     }
 
+    pub fn get_message(&self) -> &str {
+        &self.message
+    }
+
     /// Returns the error of a COMMIT that has ended its transaction, which SQLITE_BUSY would deny.
     pub fn after_rollback(self) -> Self {
         match self.code & 0xff {

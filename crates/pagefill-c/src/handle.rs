@@ -251,13 +251,14 @@ impl Tenant {
             ..
         } = parsed.kind
         {
-            self.connection.execute_statement(&parsed, Vec::new())?;
+            self.connection
+                .execute_statement(&parsed, Vec::new(), None)?;
         }
         // SAFETY: both databases are open until the tenant is dropped.
         let mut statement =
             unsafe { Statement::new(self.database, self.row_database, &sql[..end], &description) }?;
         statement.has_current_columns = is_current;
-        statement.authorizer_count = self.connection.get_authorizer_count();
+        statement.authorizer_count = Some(self.connection.get_authorizer_count());
         let handle = statement.handle;
         self.statements.insert(handle, statement);
         Ok((handle, end))

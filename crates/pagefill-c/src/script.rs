@@ -4,8 +4,9 @@ use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys as ffi;
-use pagefill_hrana::lexer::{StatementKind, parse_statements};
+use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
 
+use crate::connection::Connection;
 use crate::error::{Error, Result};
 use crate::handle::{read_sql, report_result, with_tenant};
 
@@ -46,23 +47,64 @@ pub unsafe fn execute_script(
 }
 
 unsafe fn execute_without_rows(database: *mut ffi::sqlite3, sql: &str) -> Result<()> {
-    let statements = Vec::from_iter(parse_statements(sql).take(2));
+    let statements = Vec::from_iter(parse_statements(sql));
     // SAFETY: `database` is open.
     let result = unsafe {
         with_tenant(database, |tenant| match statements.as_slice() {
             [] => Ok(()),
             _ if let Err(error) = clear_interrupt(database) => Err(error),
-            // This gets `changes()` at once, and ends a lost transaction without a server.
-            [statement]
-                if statement.kind == StatementKind::RowWrite
-                    || statement.kind.is_transaction_control() =>
-            {
-                (tenant.connection.execute_statement(statement, Vec::new())).map(drop)
-            }
-            _ => tenant.connection.execute_script(sql),
+            [statement] if runs_alone(statement) => (tenant
+                .connection
+                .execute_authorized_statement(statement, Vec::new(), &mut None))
+            .map(drop),
+            statements => execute_batches(&mut tenant.connection, sql, statements),
         })
     };
     result.unwrap_or(Ok(()))
+}
+
+/// Outside a script, such a statement gets `changes()` at once, or ends a lost transaction without a server.
+fn runs_alone(statement: &ParsedStatement) -> bool {
+    statement.kind == StatementKind::RowWrite || statement.kind.is_transaction_control()
+}
+
+/// Sends the `statements` of `sql` in as few requests as the authorizer permits: without one, in one.
+fn execute_batches(
+    connection: &mut Connection,
+    sql: &str,
+    mut statements: &[ParsedStatement],
+) -> Result<()> {
+    let get_offset =
+        |statement: &ParsedStatement| statement.sql.as_ptr().addr() - sql.as_ptr().addr();
+    let (mut has_write, mut may_have_committed) = (connection.is_in_transaction(), false);
+    let mark_error = |error: Error, may_have_committed| match may_have_committed {
+        true => error.after_possible_commit(),
+        false => error,
+    };
+    while let Some(first) = statements.first() {
+        let (statement_count, authorization) = connection.authorize_script(statements);
+        let (batch, rest) = statements.split_at(statement_count);
+        let batch_sql = &sql[get_offset(first)..rest.first().map_or(sql.len(), get_offset)];
+        let mut is_autocommit = !connection.is_in_transaction();
+        let result = match batch {
+            [] => Ok(()),
+            [statement] if runs_alone(statement) => connection
+                .execute_statement(statement, Vec::new(), None)
+                .map(drop),
+            _ => connection.execute_script(batch_sql),
+        };
+        result.map_err(|error| mark_error(error, may_have_committed))?;
+        for statement in batch {
+            let kind = statement.kind;
+            is_autocommit = matches!(kind, StatementKind::End | StatementKind::Release)
+                || (is_autocommit && !kind.is_transaction_control());
+            has_write = (has_write || kind.is_write()) && !statement.is_full_rollback();
+            may_have_committed |= has_write && is_autocommit;
+        }
+        authorization.map_err(|error| mark_error(error, may_have_committed))?;
+        statements = rest;
+    }
+    Ok(())
 }
 
 /// SQLite forgets an interrupt when a statement starts while no other runs, and otherwise fails it.

@@ -21,7 +21,7 @@ pub struct Statement {
     /// False while the columns are those of a cached description, which can predate a schema change.
     pub has_current_columns: bool,
     /// [`Connection::get_authorizer_count`] when the statement was last authorized.
-    pub authorizer_count: u64,
+    pub authorizer_count: Option<u64>,
     /// A call that could not take effect, and that has no result or one that drivers ignore. The next
     /// step fails with it.
     pub pending_error: Option<Error>,
@@ -49,7 +49,7 @@ impl Statement {
                 sql: CString::new(sql).unwrap_or_default(),
                 is_read_only: description.is_read_only,
                 has_current_columns: false,
-                authorizer_count: 0,
+                authorizer_count: None,
                 pending_error: None,
                 error: None,
             })
@@ -152,10 +152,6 @@ impl Statement {
                 self.pending_error.take().map_or(Ok(()), Err)?;
                 let sql = self.sql.to_string_lossy();
                 let statement = ParsedStatement::new(&sql);
-                if self.authorizer_count != connection.get_authorizer_count() {
-                    connection.authorize_statement(&statement)?;
-                    self.authorizer_count = connection.get_authorizer_count();
-                }
                 let read_parameter = |_: c_int| match ffi::sqlite3_step(self.handle) {
                     ffi::SQLITE_ROW => Ok(read_value(self.handle)),
                     _ => Err(Error::from_database(ffi::sqlite3_db_handle(self.handle))),
@@ -163,7 +159,11 @@ impl Statement {
                 read_parameter(0)?;
                 let indexes = 1..=ffi::sqlite3_bind_parameter_count(self.handle);
                 let arguments = indexes.map(read_parameter).collect::<Result<_>>()?;
-                let result = connection.execute_statement(&statement, arguments)?;
+                let result = connection.execute_authorized_statement(
+                    &statement,
+                    arguments,
+                    &mut self.authorizer_count,
+                )?;
                 self.replace_columns(&result.columns)?;
                 self.has_current_columns = true;
                 self.rows.replace_rows(result.rows);

@@ -93,6 +93,19 @@ impl Connection {
         })
     }
 
+    /// Runs the query `guard`, and in the same request `statement` unless `guard` fails.
+    pub async fn execute_with_guard(
+        &mut self,
+        guard: Statement,
+        statement: Statement,
+    ) -> Result<QueryResult> {
+        let statements = vec![guard.0, statement.0];
+        Ok(self
+            .run_queries(statements, Atomicity::None)
+            .await?
+            .remove(1))
+    }
+
     /// Runs `statements` in one request, and stops at the first that fails. All or none of them are
     /// applied: they form a transaction, or inside one a savepoint.
     pub async fn execute_batch(

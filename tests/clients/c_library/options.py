@@ -18,7 +18,7 @@ ENDLESS_QUERY = (
     "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n"
 )
 ENABLE_FKEY, LEGACY_ALTER_TABLE, DQS_DML, DQS_DDL = 1002, 1012, 1013, 1014
-SQLITE_ROW, SQLITE_DELETE, SQLITE_INSERT = 100, 9, 18
+SQLITE_ROW, SQLITE_DELETE, SQLITE_INSERT, SQLITE_PRAGMA = 100, 9, 18, 19
 
 Authorizer = CFUNCTYPE(c_int, c_void_p, c_int, *[c_char_p] * 4)
 library = ctypes.CDLL("libsqlite3.so.0")
@@ -138,6 +138,39 @@ def print_authorizations() -> None:
     database.run_query("SELECT count(*) FROM child, scratch")
 
 
+def print_denials_after_schema_changes() -> None:
+    database = Database()
+    denied_actions = ((SQLITE_DELETE, b"audit"), (SQLITE_PRAGMA, b"table_info"))
+    authorize = Authorizer(lambda _, action, name, *names: (action, name) in denied_actions)
+    library.sqlite3_set_authorizer(database.handle, authorize, None)
+    trigger = "TRIGGER clear AFTER INSERT ON items BEGIN DELETE FROM audit; END"
+    insert = "INSERT INTO items (id) VALUES (NULL)"
+    for sql in (
+        "CREATE TABLE audit (id); INSERT INTO audit VALUES (1); CREATE TABLE items (id)",
+        f"{insert}; CREATE {trigger}; {insert}; DROP TABLE items",
+        f"BEGIN; DROP TRIGGER clear; {insert}; ROLLBACK; {insert}",
+        f"SAVEPOINT a; DROP TRIGGER clear; ROLLBACK TO a; {insert}",
+        f"RELEASE a; DROP TRIGGER clear; {insert}; CREATE TEMP {trigger}; {insert}",
+        "DROP TRIGGER clear; CREATE TABLE a AS SELECT 1 AS b; ALTER TABLE a RENAME TO c; SELECT b FROM c",
+        "CREATE TABLE d (id REFERENCES audit); ALTER TABLE d ADD e; SELECT e FROM d; SELECT f FROM d",
+        "CREATE VIRTUAL TABLE e USING fts4 (content=f_content); CREATE TABLE f_content (g)",
+        "CREATE TABLE f_content (g); CREATE VIRTUAL TABLE f USING fts4 (content=f_content)",
+        "ANALYZE; SELECT g FROM f; SELECT * FROM sqlite_stat1",
+        "SELECT g FROM f, sqlite_stat1, sqlite_sequence",
+        "SELECT count(*) FROM pragma_table_info('items')",
+    ):
+        database.run_script(sql)
+    statement = database.prepare_statement(insert)
+    for change in ("SELECT 1", f"CREATE {trigger}"):
+        Database().run_script(change)
+        database.run_script("BEGIN")
+        print(library.sqlite3_step(statement), library.sqlite3_reset(statement))
+        database.run_script("COMMIT")
+        database.run_query("SELECT (SELECT count(*) FROM items), count(*) FROM audit")
+    library.sqlite3_finalize(statement)
+    library.sqlite3_set_authorizer(database.handle, None, None)
+
+
 def print_expanded_sql() -> None:
     statement = Database().prepare_statement("SELECT ?2, '?', ?, :a, ?1, :a /* ? */, ?")
     library.sqlite3_bind_text(statement, 1, b"it's (a)", -1, c_void_p(-1))
@@ -160,5 +193,6 @@ print_schema_changes()
 print_strict_strings()
 print_settings()
 print_authorizations()
+print_denials_after_schema_changes()
 print_expanded_sql()
 print_cancellation()
