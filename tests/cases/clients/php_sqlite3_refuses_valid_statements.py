@@ -30,8 +30,10 @@ VARIANTS = {
         [
             TABLE,
             "CREATE VIRTUAL TABLE search USING fts4(content='notes')",
-            "CREATE TRIGGER index_note AFTER INSERT ON notes "
-            "BEGIN INSERT INTO search (docid, body) VALUES (new.id, new.body); END",
+            (
+                "CREATE TRIGGER index_note AFTER INSERT ON notes "
+                "BEGIN INSERT INTO search (docid, body) VALUES (new.id, new.body); END"
+            ),
         ],
         "INSERT INTO notes VALUES (1, 'paid')",
     ),
