@@ -91,6 +91,8 @@ impl MigrateArgs {
         let tenants = self.select_tenants(&client).await?;
         check_patterns("--canary", &self.canary, &tenants)?;
         let (mut report, tasks) = self.plan_tasks(&client, tenants, &migrations).await;
+        (tasks.iter().flat_map(|(_, pending)| pending))
+            .try_for_each(|migration| migration.check_undo_section())?;
 
         let (mut canaries, mut others): (Vec<_>, Vec<_>) =
             (tasks.into_iter()).partition(|(name, _)| matches_any(&self.canary, name));

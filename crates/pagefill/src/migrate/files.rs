@@ -15,8 +15,22 @@ pub struct Migration {
     /// These have no effect inside a transaction, so they precede it.
     pub leading_statements: Vec<Statement>,
     pub statements: Vec<Statement>,
-    /// The mode that `leading_statements` must result in, if they set one.
-    pub auto_vacuum_mode: Option<i64>,
+    /// The line number of the heading of an undo section.
+    undo_line_number: Option<usize>,
+}
+
+impl Migration {
+    /// Call this only if a tenant lacks the file, because an applied file cannot be edited.
+    pub fn check_undo_section(&self) -> Result<()> {
+        let file_name = &self.file_name;
+        if let Some(line_number) = self.undo_line_number {
+            bail!(
+                "{file_name}: line {line_number} starts a section that undoes the migration, which would \
+                 run too; remove it, or pass --no-undo-check {file_name} if the whole file should run"
+            );
+        }
+        Ok(())
+    }
 }
 
 pub struct Statement {
@@ -85,20 +99,9 @@ fn parse_migration(
         !located.0.kind.is_transaction_control() && !sets_foreign_keys(located)
     });
     gaps.truncate(last_index.map_or(0, |index| index + 1));
-    if checks_comments && let Some(offset) = find_undo_section(text, &gaps) {
-        bail!(
-            "line {} starts a section that undoes the migration, which would run too; remove it, \
-             or pass --no-undo-check {file_name} if the whole file should run",
-            1 + text[..offset].matches('\n').count()
-        );
-    }
+    let undo_line_number = (find_undo_section(text, &gaps).filter(|_| checks_comments))
+        .map(|offset| 1 + text[..offset].matches('\n').count());
     let (leading_statements, statements) = split_at_transaction(&statements)?;
-    let mut auto_vacuum_pragmas = leading_statements.iter().filter(|s| sets_auto_vacuum(s));
-    let auto_vacuum_mode = (auto_vacuum_pragmas.next_back())
-        .map(|(statement, line_number)| {
-            parse_auto_vacuum_mode(statement.sql).with_context(|| format!("line {line_number}"))
-        })
-        .transpose()?;
     Ok(Migration {
         version,
         file_name,
@@ -106,9 +109,9 @@ fn parse_migration(
             "{:016x}",
             xxhash_rust::xxh3::xxh3_64(text.replace("\r\n", "\n").trim().as_bytes())
         ),
-        leading_statements: copy_statements(leading_statements),
-        statements: copy_statements(statements),
-        auto_vacuum_mode,
+        leading_statements: copy_statements(&leading_statements),
+        statements: copy_statements(&statements),
+        undo_line_number,
     })
 }
 
@@ -119,13 +122,6 @@ fn copy_statements(statements: &[Located]) -> Vec<Statement> {
             .chain([statement.requote_names().into_owned()]);
         texts.map(move |sql| Statement { sql, line_number })
     }))
-}
-
-/// Returns the mode that the pragma `sql` gives a new database.
-fn parse_auto_vacuum_mode(sql: &str) -> rusqlite::Result<i64> {
-    let connection = rusqlite::Connection::open_in_memory()?;
-    connection.execute_batch(sql)?;
-    connection.pragma_query_value(None, "auto_vacuum", |row| row.get(0))
 }
 
 /// A statement and its line number.
@@ -141,17 +137,25 @@ fn sets_auto_vacuum((statement, _): &Located) -> bool {
     statement.kind == StatementKind::Pragma { name, kind }
 }
 
+fn has_pragma_kind((statement, _): &Located, kinds: &[PragmaKind]) -> bool {
+    matches!(statement.kind, StatementKind::Pragma { kind, .. } if kinds.contains(&kind))
+}
+
 /// Returns the statements before the transaction and those in it, without the file's own BEGIN and COMMIT.
 fn split_at_transaction<'a>(
-    statements: &'a [Located<'a>],
-) -> Result<(&'a [Located<'a>], &'a [Located<'a>])> {
-    let is_leading = |located: &&Located| sets_foreign_keys(located) || sets_auto_vacuum(located);
+    statements: &[Located<'a>],
+) -> Result<(Vec<Located<'a>>, Vec<Located<'a>>)> {
+    let is_leading = |located: &&Located| {
+        sets_foreign_keys(located)
+            || sets_auto_vacuum(located)
+            || has_pragma_kind(located, &[PragmaKind::Ignored])
+    };
     let (leading, mut body) = statements.split_at(statements.iter().take_while(is_leading).count());
     // A repeat of VACUUM changes nothing, so it needs no transaction.
     if let [(statement, _)] = body
         && statement.kind == StatementKind::Vacuum
     {
-        return Ok((statements, &[]));
+        return Ok((statements.to_vec(), Vec::new()));
     }
     // The connection ends with the file.
     while let [rest @ .., last] = body
@@ -175,14 +179,22 @@ fn split_at_transaction<'a>(
             _ if sets_foreign_keys(located) => {
                 "PRAGMA foreign_keys has no effect inside a transaction; put it first or last"
             }
-            _ if sets_auto_vacuum(located) => {
-                "PRAGMA auto_vacuum must precede the other statements"
-            }
             _ => continue,
         };
         bail!("line {line_number}: {problem}");
     }
-    Ok((leading, body))
+    // On a file, PRAGMA auto_vacuum applies until the first write, which here is the bookkeeping.
+    let precedes_writes = |located: &&Located| {
+        use PragmaKind::{Ignored, Read, Setting};
+        sets_auto_vacuum(located) || has_pragma_kind(located, &[Ignored, Read, Setting])
+    };
+    let (pragmas, rest) = body.split_at(body.iter().take_while(precedes_writes).count());
+    let (auto_vacuum_pragmas, pragmas): (Vec<_>, Vec<_>) =
+        pragmas.iter().copied().partition(sets_auto_vacuum);
+    Ok((
+        [leading, &auto_vacuum_pragmas].concat(),
+        [&pragmas, rest].concat(),
+    ))
 }
 
 #[cfg(test)]
@@ -190,7 +202,8 @@ mod tests {
     use super::*;
 
     fn parse_text(text: &str) -> Result<Migration> {
-        parse_migration("V012__name.sql".to_owned(), text.into(), true)
+        let migration = parse_migration("V012__name.sql".to_owned(), text.into(), true)?;
+        migration.check_undo_section().map(|()| migration)
     }
 
     #[test]
@@ -217,18 +230,46 @@ mod tests {
             "-- //@UNDO",
             "-- migrate_down",
             "-- Run the following statements to revert it",
+            "-- To undo this change, run:",
+            "-- To revert the change, drop the table",
+            "/* If you ever need to roll back: */",
+            "-- In case of a rollback, execute this",
         ] {
             let text = format!("SELECT 1;\n{comment}\nDROP TABLE t");
             assert!(parse_text(&text).is_err(), "{comment}");
-            assert!(parse_migration("1.sql".to_owned(), text.into(), false).is_ok());
+            let migration = parse_migration("1.sql".to_owned(), text.into(), false).unwrap();
+            migration.check_undo_section().unwrap();
         }
         for text in [
             "INSERT INTO menu VALUES ('Edit\n-- Undo\n'); SELECT 1",
             "BEGIN; SELECT 1;\n-- Rollback:\n-- DROP TABLE t;\nCOMMIT",
             "-- Revert the new prices\nSELECT 1",
+            "-- To undo this change, run:\n-- DROP TABLE t;\nCREATE TABLE t (a)",
             "SELECT 1;\n-- Create undo_log\n-- Round each price down to cents\nSELECT 2",
         ] {
             assert!(parse_text(text).is_ok(), "{text}");
+        }
+    }
+
+    #[test]
+    fn auto_vacuum_leaves_the_transaction_unless_a_write_precedes_it() {
+        for (text, expected_counts) in [
+            (
+                "PRAGMA journal_mode = WAL; PRAGMA auto_vacuum = 2; VACUUM",
+                (3, 0),
+            ),
+            (
+                "BEGIN; PRAGMA recursive_triggers = 1; PRAGMA auto_vacuum = 2; COMMIT",
+                (1, 1),
+            ),
+            ("CREATE TABLE t (a); PRAGMA auto_vacuum = 2", (0, 2)),
+        ] {
+            let migration = parse_text(text).unwrap();
+            let counts = (
+                migration.leading_statements.len(),
+                migration.statements.len(),
+            );
+            assert_eq!(counts, expected_counts, "{text}");
         }
     }
 
@@ -249,7 +290,6 @@ mod tests {
                 "-- +goose Up\n-- +goose Down all\nDROP TABLE t",
                 "line 2 starts",
             ),
-            ("SELECT 1; PRAGMA auto_vacuum = 1", "must precede"),
             ("S\0E\0", "not UTF-8"),
         ] {
             let message = parse_text(text).err().unwrap().to_string();

@@ -105,17 +105,11 @@ async fn run_statements(
     migration: &Migration,
     migrations: &[Migration],
 ) -> Result<()> {
+    migration.check_undo_section()?;
     let name = &migration.file_name;
     for statement in &migration.leading_statements {
         (connection.execute(&statement.sql, ()).await)
             .with_context(|| format!("{name}, line {}", statement.line_number))?;
-    }
-    if let Some(expected_mode) = migration.auto_vacuum_mode {
-        let result = connection.execute("PRAGMA auto_vacuum", ()).await?;
-        ensure!(
-            result.rows[0].get::<i64>(0)? == expected_mode,
-            "{name}: the tenant has tables, so PRAGMA auto_vacuum needs a file that has only it and VACUUM"
-        );
     }
     let versions = migrations.iter().map(|other| other.version);
     let earlier_versions = Vec::from_iter(versions.filter(|version| *version < migration.version));

@@ -18,13 +18,15 @@ const UNDO_WORDS: [&str; 10] = [
 ];
 const FORWARD_WORDS: [&str; 5] = ["forward", "forwards", "up", "upgrade", "ups"];
 /// With one of these, a sentence is about the file.
-const SECTION_WORDS: [&str; 7] = [
+const SECTION_WORDS: [&str; 9] = [
     "above",
     "below",
+    "execute",
     "following",
     "goose",
     "migrate",
     "migration",
+    "run",
     "section",
 ];
 const MAX_HEADING_WORD_COUNT: usize = 4;
@@ -46,13 +48,17 @@ fn list_words(line: &str) -> Vec<String> {
     split_line(split_line(true).len() > 1)
 }
 
-fn is_heading(words: &[String], keywords: &[&str]) -> bool {
+fn is_heading(line: &str, words: &[String], keywords: &[&str]) -> bool {
     let has_any = |words: &[String], keywords: &[&str]| {
         words.iter().any(|word| keywords.contains(&word.as_str()))
     };
     has_any(words, keywords)
         && (words.len() <= MAX_HEADING_WORD_COUNT
             || has_any(&words[..1], keywords)
+            || words[0] == "to" && has_any(&words[1..2], keywords)
+            || line
+                .trim_end_matches([' ', '\t', '*', '/', '-'])
+                .ends_with(':')
             || has_any(words, &SECTION_WORDS))
 }
 
@@ -62,11 +68,12 @@ pub fn find_undo_section(text: &str, gaps: &[Range<usize>]) -> Option<usize> {
     let lines = Vec::from_iter(gaps.iter().enumerate().flat_map(|(index, gap)| {
         (text[gap.clone()].lines()).map(move |line| (index, line, list_words(line)))
     }));
-    let has_sections = (lines.iter()).any(|(.., words)| is_heading(words, &FORWARD_WORDS));
-    let (_, line, _) = lines.iter().find(|(index, _, words)| {
+    let has_sections =
+        (lines.iter()).any(|(_, line, words)| is_heading(line, words, &FORWARD_WORDS));
+    let (_, line, _) = lines.iter().find(|(index, line, words)| {
         // A file without sections can begin with a description such as "Revert the new prices".
         let is_description = *index == 0 && !has_sections && words.len() > 2;
-        !is_description && is_heading(words, &UNDO_WORDS)
+        !is_description && is_heading(line, words, &UNDO_WORDS)
     })?;
     Some(line.as_ptr().addr() - text.as_ptr().addr())
 }

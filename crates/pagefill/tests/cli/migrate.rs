@@ -127,17 +127,36 @@ async fn file_waits_for_an_earlier_one_that_the_tenant_has_lost() {
 }
 
 #[tokio::test]
-async fn auto_vacuum_applies_or_its_file_fails() {
+async fn auto_vacuum_has_the_same_effect_as_on_a_file() {
     let service = start_service(1, 1).await;
     let sql = format!("PRAGMA auto_vacuum = FULL; {CREATION}");
     write_file(&service, "1_create.sql", &sql);
-    let report = expect_failed_report(build_migrate(&service, &["--canary", "t1"])).await;
-    assert_eq!(report["migrated"], json!(["t1"]));
-    let error = report["failed"][TENANT].as_str().unwrap();
-    assert!(error.contains("the tenant has tables"), "{error}");
+    expect_success(build_migrate(&service, &[])).await;
+    // This tenant had tables already.
+    let mode = run_sql(&service, TENANT, "PRAGMA auto_vacuum").await;
+    assert_eq!(mode, "auto_vacuum\n0\n");
     let read_mode = async || run_sql(&service, "t1", "PRAGMA auto_vacuum").await;
     assert_eq!(read_mode().await, "auto_vacuum\n1\n");
     write_file(&service, "2.sql", "PRAGMA auto_vacuum = NONE; VACUUM");
     expect_success(build_migrate(&service, &["--tenant", "t1"])).await;
     assert_eq!(read_mode().await, "auto_vacuum\n0\n");
+}
+
+#[tokio::test]
+async fn undo_section_is_refused_only_if_a_tenant_lacks_its_file() {
+    let service = start_service(1, 1).await;
+    write_file(
+        &service,
+        "1_create.sql",
+        "SELECT 1;\n-- Round down\nSELECT 2",
+    );
+    let arguments = ["--tenant", "t1", "--no-undo-check", "1_create.sql"];
+    expect_success(build_migrate(&service, &arguments)).await;
+    write_file(&service, "2.sql", CREATION);
+    expect_success(build_migrate(&service, &["--tenant", "t1"])).await;
+    expect_failure(
+        build_migrate(&service, &[]),
+        "1_create.sql: line 2 starts a section",
+    )
+    .await;
 }
