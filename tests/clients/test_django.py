@@ -588,6 +588,7 @@ class RegexTest(DjangoTestCase):
         Account.objects.bulk_create(Account(name=name) for name in names)
         patterns = [r"\<b\>", "[a&&b]", "[+--]", "[[:alpha:]]", r"a\Z", "^a$", "(?m)a$", "^a{,2}$"]
         patterns += ["^(a(,|$))+$", r"^\w$", "[^h-j]", "(?s)a.b", "(?x) p l a n \\  B", r"\bb"]
+        patterns += ["a$b", "(^| |$)b", r"a($|\s)\w", "a$(b|)", r"a$\Z", "(a|$|<)[^a]{2}"]
         for pattern, (lookup, flags) in product(
             patterns, [("regex", 0), ("iregex", re.IGNORECASE)]
         ):

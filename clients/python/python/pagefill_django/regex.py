@@ -26,6 +26,10 @@ REPETITIONS = ("MAX_REPEAT", "MIN_REPEAT")
 # Finds what the two syntaxes read differently: `\<`, `\>`, `\b{`, and in a class `[` or an operator.
 AMBIGUOUS_SYNTAX = r"(?s)^(?:[^\\]|\\.)*?(?:\\[<>]|\\b\{|\[\^?\]?(?:[^\]\\]|\\.)*?(?:\[|&&|--|~~))"
 INVALID_PATTERN = "(this pattern has another meaning than in Python; pass it as a string"
+# Truth values, for which `min` is AND and `max` is OR.
+NEVER, MAYBE, ALWAYS = range(3)
+# Whether the rest of a pattern matches before the text's final newline, and at the text's end.
+Outcomes = tuple[int, int]
 
 
 def escape_character(code: int) -> str:
@@ -49,12 +53,67 @@ def translate_member(node: Node, flags: int) -> str:
     return members + (I_LETTERS if has_i else "")
 
 
-def translate_anchor(name: str, flags: int, is_last: bool) -> str:
+def matches_newline(node: Node, flags: int) -> bool:
+    """`node` is a character, a class, or a member of a class."""
+    opcode, argument = node
+    match opcode.name:
+        case "LITERAL" | "NOT_LITERAL":
+            return bool((argument == ord("\n")) == (opcode.name == "LITERAL"))
+        case "RANGE":
+            return bool(argument[0] <= ord("\n") <= argument[1])
+        case "CATEGORY":
+            return bool(argument.name.endswith("SPACE") != ("_NOT_" in argument.name))
+        case "IN":
+            is_negated: bool = argument[0][0].name == "NEGATE"
+            return any(matches_newline(member, flags) for member in argument) != is_negated
+    return opcode.name == "ANY" and bool(flags & re.DOTALL)
+
+
+def combine_alternatives(alternatives: Sequence[Outcomes]) -> Outcomes:
+    return max(first for first, _ in alternatives), max(second for _, second in alternatives)
+
+
+def compute_outcomes(nodes: Sequence[Node], flags: int, rest: Outcomes) -> Outcomes:
+    """Returns the outcomes of `nodes`, followed by a pattern whose outcomes are `rest`."""
+    for opcode, argument in reversed(list(nodes)):
+        match opcode.name:
+            case "AT" if argument.name == "AT_END":
+                pass
+            case "AT" if argument.name == "AT_END_STRING":
+                rest = NEVER, rest[1]
+            case "AT":
+                rest = min(rest[0], MAYBE), min(rest[1], MAYBE)
+            case "BRANCH":
+                rest = combine_alternatives(
+                    [compute_outcomes(branch, flags, rest) for branch in argument[1]]
+                )
+            case "SUBPATTERN":
+                rest = compute_outcomes(argument[3], (flags | argument[1]) & ~argument[2], rest)
+            case name if name in REPETITIONS:
+                minimum, maximum, body = argument
+                # At most one character is left, so further iterations change nothing.
+                counts = range(min(minimum, 2), min(maximum, 2) + 1)
+                iterations = list_iteration_outcomes(body, flags, rest)
+                rest = combine_alternatives([iterations[count] for count in counts])
+            case _:
+                rest = rest[1] if matches_newline((opcode, argument), flags) else NEVER, NEVER
+    return rest
+
+
+def list_iteration_outcomes(body: Sequence[Node], flags: int, rest: Outcomes) -> list[Outcomes]:
+    """Returns the outcomes of 0, 1 and 2 iterations of `body`, followed by `rest`."""
+    once = compute_outcomes(body, flags, rest)
+    return [rest, once, once if once == rest else compute_outcomes(body, flags, once)]
+
+
+def translate_anchor(name: str, flags: int, rest: Outcomes) -> str:
     if name == "AT_END" and not flags & re.MULTILINE:
         # Python's `$` also matches before a final newline, which this has to consume.
-        if not is_last:
-            raise re.error("`$` must end the pattern or one of its alternatives")
-        return r"\n?$"
+        if rest == (ALWAYS, ALWAYS):
+            return r"\n?$"
+        if rest[0] == NEVER:
+            return "$"
+        raise re.error("`$` is followed by an anchor or by a part that must match a newline")
     unicode_flag = "-u" if flags & re.ASCII else "u"
     return {
         "AT_BEGINNING": "(?m:^)" if flags & re.MULTILINE else "^",
@@ -66,8 +125,8 @@ def translate_anchor(name: str, flags: int, is_last: bool) -> str:
     }[name]
 
 
-def translate_node(node: Node, flags: int, is_last: bool) -> str:
-    """`is_last` says that a match which has got past `node` to the text's last newline succeeds."""
+def translate_node(node: Node, flags: int, rest: Outcomes) -> str:
+    """`rest` has the outcomes of the pattern after `node`."""
     opcode, argument = node
     match opcode.name:
         case "LITERAL":
@@ -80,20 +139,29 @@ def translate_node(node: Node, flags: int, is_last: bool) -> str:
         case "ANY":
             return "(?s:.)" if flags & re.DOTALL else "."
         case "AT":
-            return translate_anchor(argument.name, flags, is_last)
+            return translate_anchor(argument.name, flags, rest)
         case "BRANCH":
-            return f"({'|'.join(translate_nodes(nodes, flags, is_last) for nodes in argument[1])})"
+            return f"({'|'.join(translate_nodes(nodes, flags, rest) for nodes in argument[1])})"
         case "SUBPATTERN":
             _, added_flags, removed_flags, nodes = argument
             flags &= ~re.ASCII if added_flags & re.UNICODE else -1
-            text = translate_nodes(nodes, (flags | added_flags) & ~removed_flags, is_last)
+            text = translate_nodes(nodes, (flags | added_flags) & ~removed_flags, rest)
             case_flag = "-i" * bool(removed_flags & re.IGNORECASE) + "i" * bool(
                 added_flags & re.IGNORECASE
             )
             return f"(?{case_flag}:{text})" if case_flag else f"({text})"
         case name if name in REPETITIONS:
             minimum, maximum, nodes = argument
-            text = translate_nodes(nodes, flags, is_last and minimum <= 1)
+            # What follows an iteration depends on its number.
+            iterations = list_iteration_outcomes(nodes, flags, rest)
+            required = iterations[: max(minimum, 1)]
+            possible = iterations[: max(maximum, 1)]
+            best = combine_alternatives(possible)
+            before_newline, at_end = (
+                best[index] if all(item[index] == best[index] for item in required) else MAYBE
+                for index in range(2)
+            )
+            text = translate_nodes(nodes, flags, (before_newline, at_end))
             is_atom = len(nodes) == 1 and nodes[0][0].name not in ("AT", *REPETITIONS)
             bounds = f"{{{minimum},{'' if maximum == PARSER.MAXREPEAT else maximum}}}"
             bounds = {"{0,}": "*", "{1,}": "+", "{0,1}": "?"}.get(bounds, bounds)
@@ -101,14 +169,13 @@ def translate_node(node: Node, flags: int, is_last: bool) -> str:
     raise re.error("look-around, backreferences and atomic or possessive forms are not supported")
 
 
-def translate_nodes(nodes: Sequence[Node], flags: int, is_last: bool) -> str:
+def translate_nodes(nodes: Sequence[Node], flags: int, rest: Outcomes) -> str:
     if flags & re.ASCII and flags & re.IGNORECASE:
         raise re.error("the flag `a` is not supported in a pattern that ignores case")
     parts = []
-    for opcode, argument in reversed(list(nodes)):
-        parts.append(translate_node((opcode, argument), flags, is_last))
-        is_optional = opcode.name in REPETITIONS and argument[0] == 0
-        is_last &= is_optional or (opcode.name == "AT" and argument.name == "AT_END")
+    for node in reversed(list(nodes)):
+        parts.append(translate_node(node, flags, rest))
+        rest = compute_outcomes([node], flags, rest)
     return "".join(reversed(parts))
 
 
@@ -117,7 +184,8 @@ def translate_pattern(pattern: str) -> str:
     try:
         nodes = PARSER.parse(pattern)
         flags = nodes.state.flags
-        return "(?i)" * bool(flags & re.IGNORECASE) + translate_nodes(nodes, flags, True)
+        text = translate_nodes(nodes, flags, (ALWAYS, ALWAYS))
+        return "(?i)" * bool(flags & re.IGNORECASE) + text
     except (re.error, OverflowError, ValueError) as error:
         raise OperationalError(f"cannot use the pattern {pattern!r}: {error}") from error
 
@@ -129,7 +197,7 @@ def compile_lookup(lookup: Regex, compiler: Any, connection: Any) -> tuple[str, 
     text_sql, text_params = lookup.process_lhs(compiler, connection)
     prefix = "(?i)" if lookup.lookup_name == "iregex" else ""
     pattern = lookup.rhs.value if isinstance(lookup.rhs, Value) else lookup.rhs
-    if isinstance(pattern, str):
+    if isinstance(pattern, str) and not lookup.bilateral_transforms:
         return f"{text_sql} REGEXP %s", [*text_params, translate_pattern(prefix + pattern)]
     # Only the server knows this pattern, so it cannot be translated.
     sql, params = lookup.process_rhs(compiler, connection)
