@@ -5,7 +5,7 @@ const { createClient } = require("@libsql/client/http");
 const { PagefillError, convertError } = require("./error.js");
 const { fetchPipeline } = require("./fetch.js");
 const { fetchScript } = require("./script.js");
-const { classifyStatement, isControlStatement } = require("./statement.js");
+const { classifyStatement, disablesQueryOnly, isControlStatement } = require("./statement.js");
 const { convertBinding } = require("./values.js");
 
 /**
@@ -77,6 +77,7 @@ class Connection {
    * @returns {Promise<ResultSet | undefined>}
    */
   async execute(sql, bindings = []) {
+    this.#checkReadOnly(sql);
     const args = bindings.map(convertBinding);
     return this.#enqueue(() => this.#runStatement(sql, args));
   }
@@ -88,6 +89,7 @@ class Connection {
    */
   exec(sql) {
     return this.#enqueue(async () => {
+      this.#checkReadOnly(sql);
       await (isControlStatement(sql) ? this.#runStatement(sql, []) : this.#runScript(sql));
     });
   }
@@ -105,6 +107,19 @@ class Connection {
   /** @returns {Promise<void>} */
   close() {
     return this.#enqueue(async () => this.#client.close());
+  }
+
+  /**
+   * @param {string} sql
+   * @returns {void}
+   */
+  #checkReadOnly(sql) {
+    if (this.#isReadOnly && disablesQueryOnly(sql)) {
+      throw new PagefillError(
+        "SQLITE_READONLY",
+        "options.readonly requires PRAGMA query_only = ON",
+      );
+    }
   }
 
   /**
@@ -130,7 +145,9 @@ class Connection {
       if (transaction) {
         throw new PagefillError("SQLITE_ERROR", "cannot start a transaction within a transaction");
       }
-      await this.#beginTransaction(statement.mode);
+      // On a read-only file, BEGIN IMMEDIATE takes no write lock.
+      const skipsLock = this.#isReadOnly && statement.mode === "write";
+      await this.#beginTransaction(skipsLock ? "deferred" : statement.mode);
     } else if (statement.type === "commit" && transaction) {
       await this.#sendRequest(() => transaction.commit(), true);
       this.#transaction = undefined;
@@ -176,27 +193,16 @@ class Connection {
       await this.#sendRequest((target) => target.executeMultiple(sql), true);
     } finally {
       this.#script = undefined;
-      script.state?.settings.forEach((pragma, name) => this.#storeSetting(name, pragma));
+      // These are SQLite's values, so they hold even if the script has ended the transaction and begun another.
+      script.state?.settings.forEach((pragma, name) => this.#settings.set(name, pragma));
+      if (this.#transaction) {
+        this.#settings.delete("defer_foreign_keys");
+      }
     }
     const lostState = script.state?.lostState;
-    if (lostState && !this.#transaction) {
+    if (lostState && (!this.#transaction || script.state?.lostSetting)) {
       const description = `the script has run, but it left ${lostState}, which ended with it`;
       throw new PagefillError("STREAM_STATE_DISCARDED", description);
-    }
-  }
-
-  /**
-   * @param {string} name
-   * @param {string} sql
-   * @returns {void}
-   */
-  #storeSetting(name, sql) {
-    if (this.#isReadOnly && name === "query_only") {
-      return;
-    }
-    // Inside a transaction, SQLite ignores the first pragma, and resets the second at its end.
-    if (!this.#transaction || !["foreign_keys", "defer_foreign_keys"].includes(name)) {
-      this.#settings.set(name, sql);
     }
   }
 
@@ -208,7 +214,10 @@ class Connection {
   async #changeSetting(name, sql) {
     if (this.#transaction) {
       const result = await this.#sendRequest((target) => target.execute(sql), false);
-      this.#storeSetting(name, sql);
+      // Inside a transaction, SQLite ignores the first pragma, and resets the second at its end.
+      if (!["foreign_keys", "defer_foreign_keys"].includes(name)) {
+        this.#settings.set(name, sql);
+      }
       return result;
     }
     // Knex does not repeat a `PRAGMA foreign_keys = ON` that fails. They are on by default.
@@ -217,7 +226,7 @@ class Connection {
     }
     // The server refuses a pragma that ends its stream, but checks one in a batch.
     const [result] = await this.#sendRequest(() => this.#client.batch([sql, "SELECT 1"]), false);
-    this.#storeSetting(name, sql);
+    this.#settings.set(name, sql);
     return result;
   }
 

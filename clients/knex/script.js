@@ -14,6 +14,7 @@ const SILENT_OBJECT_QUERY = `SELECT min(name) FROM temp.sqlite_schema
 /**
  * @typedef {object} ScriptState
  * @property {Map<string, string>} settings The statement that restores each setting.
+ * @property {string} [lostSetting] Names a setting that could not be read, and so ends with the stream.
  * @property {string | undefined} lostState Describes state that cannot be restored.
  */
 
@@ -38,9 +39,13 @@ async function fetchScript(request, sql, fetchPipeline, setState) {
   if (index < 0) {
     return fetchPipeline(request);
   }
+  const createRequest = (/** @type {string} */ sql) => ({ type: "execute", stmt: { sql } });
+  // After an error has rolled back the script's transaction, the server refuses queries until ROLLBACK.
+  const isStreamEnd = pipeline.requests.at(-1).type === "close";
+  const retryQueries = isStreamEnd ? ["ROLLBACK", ...settings.map(([, query]) => query)] : [];
   const requests = [
     { type: "get_autocommit" },
-    ...queries.map((query) => ({ type: "execute", stmt: { sql: query } })),
+    ...[...queries, ...retryQueries].map(createRequest),
   ];
   pipeline.requests.splice(index + 1, 0, ...requests);
   const { url, method, headers } = request;
@@ -51,12 +56,15 @@ async function fetchScript(request, sql, fetchPipeline, setState) {
   }
   const result = JSON.parse(await response.text());
   const [status, ...results] = result.results.splice(index + 1, requests.length);
+  const retryResults = results.splice(queries.length).slice(1);
   /** @type {ScriptState} */
   const state = { settings: new Map(), lostState: undefined };
-  for (const [position, { response, error }] of results.entries()) {
+  for (const [position, first] of results.entries()) {
+    const { response, error } = (first.error && retryResults[position]) || first;
     const [name] = settings[position] ?? [];
     const value = response?.result.rows[0][0].value;
     if (error) {
+      state.lostSetting ??= name;
       state.lostState = `state that could not be read (${error.message})`;
     } else if (name) {
       const argument = name === "secure_delete" && value === "2" ? "FAST" : value;

@@ -11,6 +11,9 @@ const COMMIT_PATTERN = /^(?:commit|end)(?: transaction(?: \w+)?)?$/;
 const ROLLBACK_PATTERN = /^rollback(?: transaction(?: \w+)?)?$/;
 const CONTROL_PATTERN = /^(?:begin|commit|end|rollback|pragma)\b[^;]*$/;
 const PRAGMA_PATTERN = /^pragma (?:\w+ \. )?(\w+) [=(]/;
+/** Finds a pragma that sets `query_only` to anything but true. */
+const WRITE_ENABLING_PATTERN =
+  /(?:^|; )pragma (?:\S+ \. )?query_only [=(] (?!(?:on|1|true|yes)(?: \))?(?: ;|$))/;
 /** The pragmas that the server applies to one stream. */
 const SETTING_NAMES = [
   "analysis_limit",
@@ -79,4 +82,12 @@ function isControlStatement(sql) {
   return CONTROL_PATTERN.test(normalizeSql(sql));
 }
 
-module.exports = { SETTING_NAMES, classifyStatement, isControlStatement };
+/**
+ * @param {string} sql A statement or a script.
+ * @returns {boolean}
+ */
+function disablesQueryOnly(sql) {
+  return /query_only/i.test(sql) && WRITE_ENABLING_PATTERN.test(normalizeSql(sql));
+}
+
+module.exports = { SETTING_NAMES, classifyStatement, disablesQueryOnly, isControlStatement };

@@ -295,6 +295,11 @@ test("what differs from a file is exact or an error", async (context) => {
   for (const sql of ["create temp table parent (id); select 1", "pragma foreign_keys = 0; begin"]) {
     await assert.rejects(runScript(database, sql), { code: "STREAM_STATE_DISCARDED" });
   }
+  await database.raw("begin");
+  await assert.rejects(runScript(database, "commit; pragma foreign_keys = 0"), {
+    code: "STREAM_STATE_DISCARDED",
+  });
+  await database.raw("rollback");
   await assert.rejects(database.raw("-- empty"), { code: "SQL_NO_STATEMENT" });
   await assert.rejects(database.raw("[".repeat(1_000_000)), { code: "SQLITE_ERROR" });
   for (const sql of ["pragma defer_foreign_keys", "pragma journal_mode = wal", "vacuum"]) {
