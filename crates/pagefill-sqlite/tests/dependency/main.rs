@@ -412,6 +412,66 @@ async fn statement_that_resists_its_timeout_loses_the_write_lock_and_its_transac
     .await;
 }
 
+/// Records how many commits an overdue request has submitted. A second submission panics.
+#[derive(Default)]
+struct OverdueCommitCount(OnceLock<usize>);
+
+impl WriteAdmission for OverdueCommitCount {
+    fn admit_write(&self, _: WriteStage) -> Result<(), FileError> {
+        Ok(())
+    }
+
+    fn get_size_quota(&self) -> Option<u64> {
+        None
+    }
+
+    fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {
+        self.0.set(changes.len()).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_before_an_overdue_statement_are_submitted_once() {
+    let limits = Limits {
+        statement_timeout: Duration::from_secs(1),
+        ..Limits::default()
+    };
+    let runtime = tokio::runtime::Handle::current();
+    run_with_limits(limits, move |mut tenant| {
+        let submitted_count = Arc::new(OverdueCommitCount::default());
+        tenant.write_access = tenant.write_access.with_admission(submitted_count.clone());
+        let (stuck, other) = (&mut tenant.connect(), &mut tenant.connect());
+        let ((start_sender, started), (end_sender, end)) = (mpsc::channel(), mpsc::channel::<()>());
+        stuck.session.set_data_version_source(Box::new(move || {
+            start_sender.send(()).unwrap();
+            end.recv().map_or(0, |()| 1)
+        }));
+        let (stuck_outcome, other_outcome) = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| {
+                let _runtime = runtime.enter();
+                tenant.execute(stuck, "DELETE FROM b WHERE id = 1; PRAGMA data_version")
+            });
+            started.recv().unwrap();
+            std::thread::sleep(Duration::from_millis(2100));
+            let other_outcome = tenant.execute(other, "DELETE FROM b WHERE id = 2");
+            drop(end_sender);
+            (thread.join().unwrap(), other_outcome)
+        });
+        assert_eq!(submitted_count.0.get(), Some(&1));
+        assert_eq!(stuck_outcome.results[0]["type"], "ok");
+        assert_eq!(
+            (stuck_outcome.commit_count, other_outcome.commit_count),
+            (0, 1)
+        );
+        let outcome = tenant.execute(other, "SELECT min(id) FROM b");
+        assert_eq!(
+            outcome.results[0]["response"]["result"]["rows"][0][0]["value"],
+            "3"
+        );
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn statement_without_a_main_table_follows_the_schema_and_fixes_no_snapshot() {
     run_on_tenant(|tenant| {

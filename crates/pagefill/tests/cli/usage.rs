@@ -227,6 +227,40 @@ async fn deletes_may_exceed_the_quota_unless_they_store_data() {
 }
 
 #[tokio::test]
+async fn full_text_deletes_exceed_the_quota_by_at_most_half() {
+    let (_fixture, cluster) = start_with_tenants(1, "bucket").await;
+    let client = HranaClient::new(&cluster.servers[0].url(), TIMEOUT);
+    let execute = async |sql: &str| client.execute("acme", sql).await.map(drop);
+    // The index is most of the file, and its delete markers are larger than its entries.
+    for sql in [
+        "DROP TABLE items",
+        "CREATE TABLE notes AS WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 4000) \
+         SELECT randomblob(50) AS body FROM n",
+        "CREATE VIEW texts AS SELECT rowid AS id, hex(body) AS body FROM notes",
+        "CREATE VIRTUAL TABLE search USING fts5 (body, content=texts, content_rowid=id, detail=none, tokenize=trigram)",
+        "INSERT INTO search (search) VALUES ('rebuild')",
+        "INSERT INTO search (search, rank) VALUES ('automerge', 0)",
+        "VACUUM",
+    ] {
+        execute(sql).await.unwrap();
+    }
+    let quota_bytes = query_size(&client).await;
+    run_json(&cluster, &format!("quota acme {quota_bytes}")).await;
+
+    let mut errors = Vec::new();
+    for index in 0..8 {
+        let sql = format!("DELETE FROM search WHERE (rowid - 1) / 500 = {index}");
+        errors.extend(execute(&sql).await.err());
+    }
+    assert_over_quota(errors.pop().expect("no DELETE was refused"), quota_bytes);
+    let size = query_size(&client).await;
+    assert!(
+        (quota_bytes * 5 / 4..=quota_bytes * 3 / 2).contains(&size),
+        "{size} of {quota_bytes}"
+    );
+}
+
+#[tokio::test]
 async fn usage_survives_handover_shutdown_and_crash() {
     let (_fixture, cluster) = start_with_tenants(4, "bucket").await;
     // Each request scans the 1,000 rows and writes 10. Writes are never hedged, so counts are exact.
