@@ -6,7 +6,7 @@ mod statement;
 use std::borrow::Cow;
 use std::ops::Range;
 
-pub use self::quoted_names::{REQUOTED_MARKER, restore_column_name};
+pub use self::quoted_names::{DUMPED_INDEX_MARKER, REQUOTED_MARKER, restore_column_name};
 pub use self::statement::{
     ParsedStatement, StatementKind, classify_statement, creates_temporary_object, is_full_rollback,
     parse_statements, split_statements,

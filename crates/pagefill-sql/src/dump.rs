@@ -20,7 +20,7 @@ use self::load::{CREATE_STAT4_SQL, LOCK_SQL, UNLOCK_SQL};
 use self::virtual_table::VirtualTable;
 use crate::cursor::SpoolWriter;
 use crate::executor::{Executor, RowCounts, catch_allocation_failure};
-use crate::lexer::{is_any_keyword, split_tokens};
+use crate::lexer::{DUMPED_INDEX_MARKER, is_any_keyword, split_tokens, unquote_name};
 use crate::table::{TableColumns, is_autoincrement, quote_name};
 
 /// Each object, with the stage in which it is created. An FTS4 table can take its columns from a table or a view.
@@ -41,6 +41,8 @@ const SCHEMA_UPDATE_PARTS: [&str; 3] = [
 const TABLE_STAGE: u8 = 0;
 const VIRTUAL_TABLE_STAGE: u8 = 2;
 const INTERNAL_TABLE_STAGE: u8 = 3;
+/// The value of `stage` for indexes and triggers.
+const INDEX_STAGE: u8 = 4;
 
 /// Returns the statements that replace the definition of the object `name`, which was just created, by `sql`.
 fn format_schema_update(name: &str, sql: &str) -> String {
@@ -93,6 +95,24 @@ fn format_definition(name: &str, sql: &str) -> String {
         }
     }
     text
+}
+
+/// Returns whether `sql` defines an index with a double-quoted token that names no column.
+fn is_index_with_string(connection: &Connection, sql: &str) -> Result<bool, Error> {
+    let is_index = sql.starts_with("CREATE INDEX ") || sql.starts_with("CREATE UNIQUE INDEX ");
+    if !is_index || !sql.contains('"') {
+        return Ok(false);
+    }
+    let mut tokens = split_tokens(sql);
+    let table = tokens.by_ref().take_while(|token| *token != "(").last();
+    let table = unquote_name(table.unwrap_or_default());
+    let mut columns = BTreeSet::new();
+    connection.pragma(Some("main"), "table_xinfo", &*table, |row| {
+        columns.insert(row.get_ref("name")?.as_bytes()?.to_ascii_lowercase());
+        Ok(())
+    })?;
+    let is_column = |token| columns.contains(unquote_name(token).to_ascii_lowercase().as_bytes());
+    Ok(tokens.any(|token| token.starts_with('"') && !is_column(token)))
 }
 
 fn write_rows(
@@ -204,6 +224,12 @@ impl Executor {
                         .join("\n")
                 )),
                 (INTERNAL_TABLE_STAGE, _) => continue,
+                (INDEX_STAGE, _)
+                    if self.run_queries(|connection| is_index_with_string(connection, sql))? =>
+                {
+                    let keyword = format!("INDEX{DUMPED_INDEX_MARKER}");
+                    writer.write_line(&format_definition(name, sql).replacen("INDEX", &keyword, 1))
+                }
                 _ => writer.write_line(&format_definition(name, sql)),
             }
             has_sequence_table |= *stage == TABLE_STAGE && is_autoincrement(sql);

@@ -12,20 +12,23 @@ use super::{
 /// Follows each requoted name. SQLite names a result column after its expression's text, with comments.
 pub const REQUOTED_MARKER: &str = "/*\"*/";
 
+/// Precedes the name of a dumped index that has a double-quoted string. SQLite does not store it.
+pub const DUMPED_INDEX_MARKER: &str = " /* dump */";
+
 impl<'a> ParsedStatement<'a> {
     /// Returns the text to run in place of a query or a row write. Pass the names of its result
     /// columns to [`restore_column_name`]. Other statements are unchanged.
     pub fn requote_names(&self) -> Cow<'a, str> {
         match self.kind {
             StatementKind::Read | StatementKind::RowWrite if self.has_double_quotes() => {
-                requote_tokens(self.sql, locate_tokens(self.sql)).into()
+                requote_tokens(self.sql).into()
             }
             _ => self.sql.into(),
         }
     }
 
     /// For a schema change, whose text is stored and must stay, returns an EXPLAIN that fails for an
-    /// unknown name in the query of CREATE TABLE AS, or in the column list of CREATE INDEX.
+    /// unknown name in the query of CREATE TABLE AS, or in a CREATE INDEX without [`DUMPED_INDEX_MARKER`].
     ///
     /// Views, triggers and constraints are not checked, because dumps of older schemas have such strings.
     pub fn create_name_check(&self) -> Option<String> {
@@ -37,24 +40,16 @@ impl<'a> ParsedStatement<'a> {
         let modifiers = ["CREATE", "TEMP", "TEMPORARY", "UNIQUE"];
         let object_type = tokens.iter().find(|token| !is_keyword(token, &modifiers))?;
         let has_query = (tokens.iter()).any(|token| token.depth == 0 && is_keyword(token, &["AS"]));
-        let sql = if is_keyword(object_type, &["TABLE"]) && has_query {
-            requote_tokens(self.sql, locate_tokens(self.sql))
-        } else if is_keyword(object_type, &["INDEX"]) {
-            let terms = locate_tokens(self.sql)
-                .skip(1)
-                .zip(&tokens)
-                .take_while(|(token, _)| !is_keyword(token, &["WHERE"]))
-                .filter(|(token, previous)| token.depth == 1 && matches!(previous.text, "(" | ","));
-            requote_tokens(self.sql, terms.map(|(token, _)| token))
-        } else {
-            return None;
+        let is_checked = match is_keyword(object_type, &["INDEX"]) {
+            true => !self.sql[object_type.range.end..].starts_with(DUMPED_INDEX_MARKER),
+            false => is_keyword(object_type, &["TABLE"]) && has_query,
         };
-        Some(format!("EXPLAIN QUERY PLAN {sql}"))
+        is_checked.then(|| format!("EXPLAIN QUERY PLAN {}", requote_tokens(self.sql)))
     }
 }
 
-fn requote_tokens<'a>(sql: &str, tokens: impl Iterator<Item = Token<'a>>) -> String {
-    let names = tokens.filter(|token| {
+fn requote_tokens(sql: &str) -> String {
+    let names = locate_tokens(sql).filter(|token| {
         token.text.starts_with('"')
             // An unterminated token stays a syntax error.
             && (token.text.bytes().filter(|byte| *byte == b'"').count()).is_multiple_of(2)

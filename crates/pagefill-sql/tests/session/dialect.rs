@@ -36,6 +36,8 @@ fn unknown_quoted_name_is_not_a_string() {
         r#"WITH old AS (SELECT "missing" FROM t) INSERT INTO t ("name") SELECT * FROM old"#,
         r#"CREATE TEMP TABLE copy AS SELECT 1 + "missing" FROM t"#,
         r#"CREATE UNIQUE INDEX names ON t ("name", "missing" DESC)"#,
+        r#"CREATE UNIQUE INDEX names ON t (lower("missing"))"#,
+        r#"CREATE UNIQUE INDEX names ON t ("name") WHERE "missing" IS NULL"#,
     ] {
         let error = run_sql(&mut session, sql).expect_err(sql);
         assert_eq!(error.message, "no such column: missing");
@@ -47,7 +49,8 @@ fn unknown_quoted_name_is_not_a_string() {
            CREATE VIEW v AS SELECT "view" FROM t;
            CREATE TRIGGER record AFTER INSERT ON t BEGIN INSERT INTO log SELECT "trigger" FROM v; END;
            INSERT INTO t SELECT 3, 'c';
-           CREATE INDEX names ON t ("name", coalesce("id", "")) WHERE "name" IN ("c");
+           CREATE INDEX names ON t ("name", coalesce("id", '')) WHERE "name" IN ('c');
+           CREATE INDEX /* dump */ dumped ON t ("name", coalesce("id", "")) WHERE "name" IN ("c");
            CREATE TABLE totals AS SELECT sum("id") FROM t"#,
     );
     for (sql, expected) in [

@@ -22,6 +22,8 @@ const HELP: &str = "\
 .tables [PATTERN]     List the tables and views
 .timer on|off         Print the duration of each statement";
 const MAX_READ_DEPTH: usize = 16;
+/// The first statements of a dump by `sqlite3` or any release.
+const DUMP_HEADER: [&str; 2] = ["PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION"];
 
 pub struct Session {
     pub connection: Connection,
@@ -30,6 +32,8 @@ pub struct Session {
     pub has_quit: bool,
     has_timer: bool,
     read_depth: usize,
+    /// How many statements of [`DUMP_HEADER`] have run. It is reset when the dump's transaction ends.
+    dump_header_count: usize,
 }
 
 impl Session {
@@ -41,6 +45,7 @@ impl Session {
             has_quit: false,
             has_timer: false,
             read_depth: 0,
+            dump_header_count: 0,
         }
     }
 
@@ -82,7 +87,18 @@ impl Session {
     async fn run_pending_sql(&mut self) -> Result<()> {
         for statement in parse_statements(&self.pending_sql.take_text()) {
             let started_at = Instant::now();
-            if let Some(sql) = statement.create_name_check() {
+            let is_in_dump = self.dump_header_count == DUMP_HEADER.len();
+            self.dump_header_count = match DUMP_HEADER.get(self.dump_header_count) {
+                Some(sql) if *sql == statement.sql => self.dump_header_count + 1,
+                None if !statement.kind.is_transaction_control() => self.dump_header_count,
+                _ => 0,
+            };
+            // Dumps of `sqlite3` and of earlier releases do not mark an index with a double-quoted string.
+            let is_dumped_index = is_in_dump
+                && ["CREATE INDEX ", "CREATE UNIQUE INDEX "]
+                    .iter()
+                    .any(|prefix| statement.sql.starts_with(prefix));
+            if !is_dumped_index && let Some(sql) = statement.create_name_check() {
                 self.connection.execute(&sql, ()).await?;
             }
             let sql = statement.requote_names();
