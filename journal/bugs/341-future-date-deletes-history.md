@@ -7,4 +7,4 @@
 - **Fix:** `Store::get_time_bounds` gives the earlier and the later of the store's clock and the host's. Restore points, deleted tenants, pending imports, usage records, revocations and shipping notices expire by the earlier. A retention starts at the later, and only a time after that is corrected. `revoke` is refused while the store is over 15 minutes ahead of the host, which S3 would not serve. One reply that agrees with the host ends a wrong `Date`; an idle server had needed over 5 s for eight.
 - **Tests:** `restore_points::wrong_date_of_the_store_expires_nothing`, in both directions, and `tests/cases/backup/future_date_deletes_history.py`. Three cases that aged a tenant through `Date` alone now shift the host's clock too.
 - **Cost:** a server whose clock is behind keeps data longer by that much, and beyond 15 minutes cannot revoke.
-- **Limits, by reading:** a commit is dated by the store alone, since `--timestamp` must not depend on a host. Under a `Date` in the past it gets the time of the commit before it, so the state that it replaces expires early by the time between the two. A deletion under a future `Date` refuses the next tenant's tokens until that time. Idempotency keys still expire by the store's clock alone.
+- **Limits:** [bug 455](455-past-date-expires-restore-points.md) has that of changes under a past `Date`, and [bug 449](449-past-date-defeats-revocation.md) that of revocations. Idempotency keys still expire by the store's clock alone.

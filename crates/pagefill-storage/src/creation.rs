@@ -24,6 +24,7 @@ use crate::{
     incremental_import::is_reserved_by_import,
     list_deleted_tenants, list_registered_tenants,
     reachability::END_OF_LOG,
+    tokens::{inherit_revocation_time_ms, wait_for_token_validity},
 };
 
 /// A superseded creation waits this long for the other to finish.
@@ -148,6 +149,7 @@ pub(crate) async fn write_reservation(
         if is_reserved_by_import(&previous, bucket.store.get_time_bounds().earliest_ms) {
             return Err(StorageError::ImportInProgress(bucket.tenant.clone()));
         }
+        let tokens_valid_from_ms = inherit_revocation_time_ms(&previous, &bucket.store);
         Ok(Manifest {
             writer_epoch: epoch,
             lifecycle: TenantLifecycle::Pending,
@@ -164,10 +166,7 @@ pub(crate) async fn write_reservation(
             },
             layers: Vec::new(),
             tail_length_hint: MIN_TAIL_LENGTH_HINT,
-            tokens_valid_from_ms: match previous.tokens_valid_from_ms {
-                u64::MAX => now_ms,
-                time_ms => time_ms,
-            },
+            tokens_valid_from_ms,
             ..previous
         })
     };
@@ -189,6 +188,11 @@ pub struct CreatedTenant {
 }
 
 impl CreatedTenant {
+    /// Returns once the deletion of the name's previous tenant no longer revokes new tokens.
+    pub async fn wait_for_revocation_time(&self) {
+        wait_for_token_validity(&self.bucket.store, self.manifest.tokens_valid_from_ms).await
+    }
+
     /// Takes two round trips, for which the tenant's clients need not wait. If this fails or never
     /// runs, the next sweep withdraws the request.
     pub async fn withdraw_sweep_request(self) -> BackupReport {

@@ -255,8 +255,11 @@ async fn cancel_pending_forks(
     };
     let forks = stream::iter(manifest.pins.clone()).map(read_fork);
     let forks: Vec<_> = forks.buffered(PIN_CONCURRENCY).collect().await;
+    // An undeleted tenant uses layers from before its first epoch.
+    let retained_layers = (manifest.iter_retained_layers()).filter(|layer| layer.origin.is_none());
     let used_ids: BTreeSet<_> = (forks.iter().filter(|(_, pending)| pending.is_none()))
         .flat_map(|(pin, _)| pin.layer_ids.iter().copied())
+        .chain(retained_layers.map(|layer| layer.id))
         .collect();
     for (pin, pending) in forks {
         let is_purged = |id: &LayerId| is_earlier_layer(manifest, *id) && !used_ids.contains(id);

@@ -6,12 +6,21 @@ use futures::{TryStreamExt, future::BoxFuture};
 use pagefill_format::{DeletedTenant, EpochEnd, Manifest, Position, TenantName, Timeline};
 use pagefill_store::Priority;
 
-use crate::{LayerStack, Log, RestoreTarget, StorageError, TenantBucket, reachability::END_OF_LOG};
+use crate::{
+    KnownEnd, LayerStack, Log, RestoreTarget, StorageError, TenantBucket, reachability::END_OF_LOG,
+};
 
-/// A server's direct way to a tenant's owner, which is about a second faster than a notice in the bucket.
+/// A server's direct way to a tenant's group, which is about a second faster than a notice in the bucket.
 pub trait OwnerLink: Sync {
     /// Returns true if every commit that was acknowledged before the call is in the bucket.
     fn ship_commits<'a>(&'a self, tenant: &'a TenantName) -> BoxFuture<'a, bool>;
+
+    /// Returns the last end of the tenant's log that this server has recorded.
+    fn find_known_end(&self, tenant: &TenantName) -> Option<KnownEnd>;
+
+    /// Records in `log` the ends that the restarted members of its head's group have seen.
+    /// Returns whether one of them is after the head.
+    fn record_member_ends<'a>(&'a self, log: &'a Log) -> BoxFuture<'a, bool>;
 }
 
 /// A tenant's timeline, with what is needed to replay it.
@@ -30,6 +39,18 @@ pub(crate) async fn read_to_listed_end(log: &Log) -> Result<(), StorageError> {
     let listing = (log.bucket).list_records(log.get_position()..END_OF_LOG, Priority::Commit);
     let record_count = listing.try_concat().await?.len() as u64;
     log.catch_up(record_count + 2, Priority::Commit).await
+}
+
+/// Like `read_to_listed_end`, and fails if a server has seen a record that the log has lost.
+async fn read_to_known_end(log: &Log, link: Option<&dyn OwnerLink>) -> Result<(), StorageError> {
+    if let Some(end) = link.and_then(|link| link.find_known_end(&log.bucket.tenant)) {
+        log.record_known_end(end);
+    }
+    read_to_listed_end(log).await?;
+    match link {
+        Some(link) if link.record_member_ends(log).await => log.catch_up(2, Priority::Commit).await,
+        _ => Ok(()),
+    }
 }
 
 impl History {
@@ -55,7 +76,7 @@ impl History {
         target: RestoreTarget,
         owner_link: Option<&dyn OwnerLink>,
     ) -> Result<Self, StorageError> {
-        match (read_to_listed_end(log).await, target) {
+        match (read_to_known_end(log, owner_link).await, target) {
             // A state before a lost record is still exact.
             (Err(StorageError::LogGap { txid, .. }), RestoreTarget::Txid(target))
                 if target <= txid => {}

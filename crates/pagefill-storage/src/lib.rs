@@ -85,7 +85,7 @@ pub use task::{
     run_blocking_with_priority,
 };
 pub use tenant_registry::list_registered_tenants;
-pub use tokens::MAX_ISSUER_CLOCK_SKEW;
+pub use tokens::{MAX_ISSUER_CLOCK_SKEW, MAX_STORE_CLOCK_SKEW};
 pub use undeletion::undelete_tenant;
 pub use usage::{UsageWriter, delete_expired_usage, read_usage};
 pub use verification::{verify_shipped_state, verify_tenant};

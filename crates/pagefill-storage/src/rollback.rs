@@ -16,6 +16,7 @@ use crate::{
     compaction::{MAX_MANIFEST_TRAILER_BYTES, MIN_TAIL_LENGTH_HINT},
     history::History,
     reachability::Reachability,
+    replay::correct_timestamp,
     restore_plan::{MergedState, RestorePlan},
     retention::add_restore_point,
 };
@@ -50,15 +51,19 @@ impl PreparedRestore {
     /// The head of `log` must hold the owner's last commit, and the seal must end the same epoch.
     pub async fn stage(self, log: &Log) -> Result<Successor, StorageError> {
         let (bucket, epoch, source_txid) = (&log.bucket, self.epoch, self.state.txid);
-        let txid = match log.lock_head() {
-            head if head.state.position.epoch == epoch => head.state.txid.next(),
+        let (txid, previous_ms) = match log.lock_head() {
+            head if head.state.position.epoch == epoch => {
+                (head.state.txid.next(), head.state.timestamp_ms)
+            }
             _ => return Err(bucket.report_superseded()),
         };
         let stack = self.state.upload(txid).await?;
+        // The retention of the replaced state starts at this time, so it must not step back.
+        let previous_ms = correct_timestamp(previous_ms, bucket.store.get_time_bounds().latest_ms);
         let pending = PendingRestore {
             epoch,
             source_txid,
-            timestamp_ms: bucket.store.get_unix_time_ms(),
+            timestamp_ms: bucket.store.get_event_time_ms().max(previous_ms),
             layers: stack.list_descriptors(),
         };
         let stage_layers = |manifest: &mut Manifest| {

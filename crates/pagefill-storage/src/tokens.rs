@@ -9,11 +9,42 @@ use crate::{StorageError, TenantBucket, finish_deletion};
 
 /// A token from further in the future is refused, since a revocation would not cover it.
 pub const MAX_ISSUER_CLOCK_SKEW: Duration = Duration::from_secs(2);
+/// S3 refuses the requests of a host whose clock is further off, so one of the two clocks is wrong.
+pub const MAX_STORE_CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
+
+/// Returns `time_ms`, or `bound_ms` if that is earlier by over `MAX_STORE_CLOCK_SKEW`.
+fn correct_future_time_ms(time_ms: u64, bound_ms: u64) -> u64 {
+    match Duration::from_millis(time_ms.saturating_sub(bound_ms)) > MAX_STORE_CLOCK_SKEW {
+        true => bound_ms,
+        false => time_ms,
+    }
+}
+
+/// Returns a time after the date of every token that has been issued by now, whichever clock is correct.
+fn compute_token_bound_ms(store: &Store) -> u64 {
+    store.get_time_bounds().latest_ms + MAX_ISSUER_CLOCK_SKEW.as_millis() as u64 + 1
+}
+
+/// Returns `tokens_valid_from_ms` for the tenant that follows `previous`. A time that is far ahead
+/// of both clocks comes from a deletion under a wrong one, and would refuse every new token.
+pub(crate) fn inherit_revocation_time_ms(previous: &Manifest, store: &Store) -> u64 {
+    match previous.tokens_valid_from_ms {
+        u64::MAX => store.get_unix_time_ms(),
+        time_ms => correct_future_time_ms(time_ms, compute_token_bound_ms(store)),
+    }
+}
+
+/// Returns once a token that is dated now is not before `valid_from_ms`, or after a few seconds.
+pub(crate) async fn wait_for_token_validity(store: &Store, valid_from_ms: u64) {
+    let delay_ms = valid_from_ms.saturating_sub(store.get_time_bounds().earliest_ms);
+    if delay_ms > 0 {
+        tokio::time::sleep(Duration::from_millis(delay_ms).min(2 * MAX_ISSUER_CLOCK_SKEW)).await;
+    }
+}
 
 /// Returns a time after the date of every token that is accepted or has been issued by now.
 pub(crate) fn compute_revocation_time_ms(manifest: &Manifest, store: &Store) -> u64 {
-    let latest_ms = store.get_unix_time_ms() + MAX_ISSUER_CLOCK_SKEW.as_millis() as u64;
-    (latest_ms.max(manifest.tokens_valid_from_ms)).saturating_add(1)
+    compute_token_bound_ms(store).max(manifest.tokens_valid_from_ms.saturating_add(1))
 }
 
 impl TenantBucket {
@@ -41,7 +72,9 @@ impl TenantBucket {
     /// Returns the date for a new token. No earlier revocation covers it, even one by a server whose
     /// clock is ahead, and the tenant's deletion does, however late its tombstone arrives.
     pub async fn read_token_issue_time_ms(&self) -> Result<u64, StorageError> {
-        let now_ms = self.store.get_unix_time_ms();
+        // A token that is dated far ahead would escape later revocations.
+        let earliest_ms = self.store.get_time_bounds().earliest_ms;
+        let now_ms = correct_future_time_ms(self.store.get_unix_time_ms(), earliest_ms);
         let key = self.format_deletion_key();
         let read_sweep_request = async { Ok(self.store.get(&key, Priority::Commit).await?) };
         let read_manifest = self.read_active_manifest(Priority::Commit);
@@ -56,13 +89,11 @@ impl TenantBucket {
 
     /// Returns once a token that is dated now is not revoked, as it is for a moment after a deletion.
     pub async fn wait_for_revocation_time(&self) {
-        let delay = match self.read_existing_manifest(Priority::Commit).await {
+        match self.read_existing_manifest(Priority::Commit).await {
             Ok(manifest) => {
-                let now_ms = self.store.get_time_bounds().earliest_ms;
-                Duration::from_millis(manifest.tokens_valid_from_ms.saturating_sub(now_ms))
+                wait_for_token_validity(&self.store, manifest.tokens_valid_from_ms).await
             }
-            Err(_) => MAX_ISSUER_CLOCK_SKEW,
-        };
-        tokio::time::sleep(delay.min(2 * MAX_ISSUER_CLOCK_SKEW)).await;
+            Err(_) => tokio::time::sleep(MAX_ISSUER_CLOCK_SKEW).await,
+        }
     }
 }

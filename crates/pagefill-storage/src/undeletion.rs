@@ -52,7 +52,8 @@ pub async fn undelete_tenant(
         let deleted = manifest.deleted_tenants.remove(index);
         let state = &mut manifest.state;
         state.durability = deleted.durability;
-        state.timestamp_ms = correct_timestamp(deleted.timeline.timestamp_ms, state.timestamp_ms);
+        let latest_ms = bucket.store.get_time_bounds().latest_ms;
+        state.timestamp_ms = correct_timestamp(deleted.timeline.timestamp_ms, latest_ms);
         manifest.tokens_valid_from_ms = deleted.tokens_valid_from_ms;
         manifest.size_quota_bytes = deleted.size_quota_bytes;
         manifest.restore_points = deleted.timeline.restore_points;

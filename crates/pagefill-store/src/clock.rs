@@ -13,6 +13,8 @@ const MAX_UNCONFIRMED_STEP: Duration = Duration::from_secs(1);
 pub(crate) const CONFIRMING_REPLY_COUNT: usize = 8;
 /// Deadlines disregard a large step back for this long, which exceeds the delay of any request.
 const STEP_BACK_DELAY: Duration = Duration::from_secs(600);
+/// A smaller step back may be the correction of a monotonic clock's drift.
+const MIN_SUSPECT_STEP: Duration = Duration::from_secs(60);
 
 /// A clock that advances with the monotonic clock, and agrees with the latest reply's `Date`.
 ///
@@ -32,6 +34,8 @@ struct State {
     dissent: Option<(Reading, usize)>,
     /// The latest clock that a large step back has left, as of that step.
     abandoned: Option<Reading>,
+    /// A time that the store and the host had both reached before the store stepped far back from it.
+    agreed: Option<Reading>,
 }
 
 impl State {
@@ -87,6 +91,7 @@ impl StoreClock {
             is_synchronized: false,
             dissent: None,
             abandoned: None,
+            agreed: None,
         }))
     }
 
@@ -106,6 +111,16 @@ impl StoreClock {
         let abandoned_ms = (state.get_abandoned_time(now))
             .map_or(0, |time| read_wall_clock_ms().min(time.as_millis() as u64));
         abandoned_ms.max(state.reading.extrapolate(now).as_millis() as u64)
+    }
+
+    /// Returns the date for a change that replaces a state, at which that state's retention starts.
+    /// It is the store's time, except after a step back that the host's wall clock has not made.
+    pub fn get_event_time_ms(&self) -> u64 {
+        let (state, now) = (self.0.lock(), Instant::now());
+        let agreed_ms = state.agreed.map_or(0, |agreed| {
+            read_wall_clock_ms().min(agreed.extrapolate(now).as_millis() as u64)
+        });
+        agreed_ms.max(state.reading.extrapolate(now).as_millis() as u64)
     }
 
     /// Until a reply has had a `Date`, there is only one clock, and the bounds are equal.
@@ -151,14 +166,22 @@ impl StoreClock {
             Some(((reading, true), count)) => (reading, count + 1),
             _ => (corrected, 1),
         };
+        let host_time = Duration::from_millis(read_wall_clock_ms());
         let (_, is_host_time) = correct(Reading {
             taken_at: now,
-            unix_time: Duration::from_millis(read_wall_clock_ms()),
+            unix_time: host_time,
         });
         match reply_count < CONFIRMING_REPLY_COUNT && !is_host_time {
             true => state.dissent = Some((reading, reply_count)),
             false => {
                 let previous = std::mem::replace(&mut state.reading, reading);
+                let agreed_time = state.agreed.unwrap_or(previous).extrapolate(now);
+                state.agreed = Some(agreed_time.min(host_time))
+                    .filter(|time| *time > reading.unix_time + MIN_SUSPECT_STEP)
+                    .map(|unix_time| Reading {
+                        unix_time,
+                        ..reading
+                    });
                 let latest = (state.get_abandoned_time(now)).max(Some(previous.extrapolate(now)));
                 if previous.extrapolate(now) > reading.unix_time {
                     state.abandoned = latest.map(|unix_time| Reading {
@@ -220,6 +243,28 @@ mod tests {
             assert!(clock.get_deadline_time_ms().abs_diff(expected_ms) <= 1000);
             tokio::time::advance(STEP_BACK_DELAY).await;
             assert_eq!(clock.get_deadline_time_ms(), clock.get_unix_time_ms());
+        }
+    }
+
+    #[tokio::test]
+    async fn event_time_disregards_only_a_step_back_from_the_wall_clock() {
+        const HOUR_MS: u64 = 3_600_000;
+        let wall_ms = read_wall_clock_ms();
+        let (past_ms, future_ms) = (wall_ms - HOUR_MS, wall_ms + HOUR_MS);
+        for (dates_ms, expected_ms) in [
+            (vec![wall_ms, past_ms, past_ms - HOUR_MS], wall_ms),
+            (vec![future_ms, past_ms], wall_ms),
+            (vec![wall_ms, past_ms, future_ms], future_ms),
+            // A host whose clock is ahead dates nothing.
+            (vec![past_ms], past_ms),
+        ] {
+            let clock = StoreClock::default();
+            for date_ms in &dates_ms {
+                let sent_at = Instant::now();
+                (0..CONFIRMING_REPLY_COUNT).for_each(|_| clock.record_date(*date_ms, sent_at));
+            }
+            let error_ms = clock.get_event_time_ms().abs_diff(expected_ms);
+            assert!(error_ms < 30_000, "{dates_ms:?}: {error_ms}");
         }
     }
 

@@ -145,6 +145,11 @@ impl Store {
         self.client.backends.clock.get_unix_time_ms()
     }
 
+    /// Returns the date for a commit or a restore in place. See [`StoreClock::get_event_time_ms`].
+    pub fn get_event_time_ms(&self) -> u64 {
+        self.client.backends.clock.get_event_time_ms()
+    }
+
     /// Returns the current time according to both the store and this host.
     pub fn get_time_bounds(&self) -> TimeBounds {
         self.client.backends.clock.get_time_bounds()

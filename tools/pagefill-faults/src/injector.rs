@@ -67,6 +67,13 @@ impl<'a> Injector<'a> {
         self.lost_disk_indexes.len()
     }
 
+    /// Returns how many of the servers with `node_ids` have lost their disks.
+    pub fn count_lost_member_disks<'id>(&self, node_ids: impl Iterator<Item = &'id str>) -> usize {
+        (node_ids.filter_map(|node_id| self.deployment.find_server_index(Some(node_id))))
+            .filter(|index| self.lost_disk_indexes.contains(index))
+            .count()
+    }
+
     /// Records that every tenant has a whole group again, so that none has a member whose disk is lost.
     pub fn record_recovery(&mut self) {
         self.lost_disk_indexes.clear();

@@ -87,6 +87,14 @@ pub async fn run_fault_rounds(
     rounds.wait_for_recovery().await
 }
 
+/// Returns the node ids of the group that `message` names, if that error asks for `accept-data-loss`.
+fn parse_unconfirmed_group(message: &str) -> impl Iterator<Item = &str> {
+    (message.split_once("only on the disks of servers "))
+        .and_then(|(_, rest)| rest.split_once(", too few of which"))
+        .into_iter()
+        .flat_map(|(node_ids, _)| node_ids.split(", "))
+}
+
 impl Rounds<'_> {
     /// Starts one to three overlapping faults and holds them.
     async fn run_round(&mut self) -> Result<()> {
@@ -182,13 +190,16 @@ impl Rounds<'_> {
         liveness::check_usage(self.injector.deployment, self.report).await
     }
 
-    /// Runs `accept-data-loss` for each tenant that asks for it. One disk of each group is intact,
-    /// so the history must still have every acknowledged write.
+    /// Runs `accept-data-loss` for each tenant that asks for it, if its own group has lost two disks.
+    /// The third is intact, so the history must still have every acknowledged write.
     async fn accept_last_logs<T>(&self) -> T {
         let deployment = &*self.injector.deployment;
+        let has_lost_two_disks = |message: &str| {
+            (self.injector).count_lost_member_disks(parse_unconfirmed_group(message)) >= 2
+        };
         let accept_last_log = async |tenant: &str| loop {
             let result = deployment.build_client(0).execute(tenant, "SELECT 1").await;
-            if result.is_err_and(|error| format!("{error:#}").contains("accept-data-loss")) {
+            if result.is_err_and(|error| has_lost_two_disks(&format!("{error:#}"))) {
                 _ = deployment.run_actions(tenant, &["accept-data-loss"]).await;
             }
             sleep(Duration::from_millis(500)).await;

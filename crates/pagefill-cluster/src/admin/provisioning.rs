@@ -6,9 +6,9 @@ use futures::future::BoxFuture;
 use pagefill_format::TenantName;
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
 use pagefill_storage::{
-    BackupReport, CreatedTenant, InitialSettings, OwnerLink, RestoreTarget, StorageError,
-    TenantBucket, create_empty_tenant_with_settings, finish_deletion, fork_tenant_with_settings,
-    import_temporary_file, restore_temporary_database,
+    BackupReport, CreatedTenant, InitialSettings, KnownEnd, Log, OwnerLink, RestoreTarget,
+    StorageError, TenantBucket, create_empty_tenant_with_settings, finish_deletion,
+    fork_tenant_with_settings, import_temporary_file, restore_temporary_database,
 };
 use tokio::time::timeout;
 
@@ -24,10 +24,28 @@ impl OwnerLink for TenantCommands {
             matches!(shipping.await, Ok(Ok(())))
         })
     }
+
+    fn find_known_end(&self, tenant: &TenantName) -> Option<KnownEnd> {
+        self.replication.log_ends.find_end(tenant)
+    }
+
+    fn record_member_ends<'a>(&'a self, log: &'a Log) -> BoxFuture<'a, bool> {
+        Box::pin(async move {
+            let ownership = log.lock_head().state.ownership.clone();
+            (self
+                .replication
+                .record_member_ends(log, ownership.as_deref()))
+            .await
+        })
+    }
 }
 
 impl TenantCommands {
-    fn spawn_cleanup(&self, created: CreatedTenant) -> BackupReport {
+    /// With `uses_tokens`, a token that is issued after this returns is valid for the tenant.
+    async fn complete_creation(&self, created: CreatedTenant, uses_tokens: bool) -> BackupReport {
+        if uses_tokens {
+            created.wait_for_revocation_time().await;
+        }
         let report = created.report;
         self.process.spawn(created.withdraw_sweep_request());
         report
@@ -39,10 +57,11 @@ impl TenantCommands {
         tenant: &TenantName,
         seed: Option<&(TenantName, RestoreTarget)>,
         settings: InitialSettings,
+        uses_tokens: bool,
     ) -> Result<BackupReport, RequestError> {
         self.check_initial_settings(settings)?;
         let store = &self.process.store;
-        Ok(self.spawn_cleanup(match seed {
+        let created = match seed {
             Some((source, target)) => {
                 fork_tenant_with_settings(
                     store,
@@ -56,7 +75,8 @@ impl TenantCommands {
                 .await?
             }
             None => create_empty_tenant_with_settings(store, tenant, settings).await?,
-        }))
+        };
+        Ok(self.complete_creation(created, uses_tokens).await)
     }
 
     pub async fn check_tenant_absent(&self, tenant: &TenantName) -> Result<(), RequestError> {
@@ -72,9 +92,10 @@ impl TenantCommands {
         tenant: &TenantName,
         file: Arc<VerifiedFile>,
         settings: InitialSettings,
+        uses_tokens: bool,
     ) -> Result<BackupReport, RequestError> {
         let import = import_temporary_file(&self.process.store, tenant, file, settings, &|_, _| {});
-        Ok(self.spawn_cleanup(import.await?))
+        Ok(self.complete_creation(import.await?, uses_tokens).await)
     }
 
     /// Returns a SQLite file with the state at `target`, and the space that accounts for it.

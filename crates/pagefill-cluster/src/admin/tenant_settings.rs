@@ -7,7 +7,8 @@ use pagefill_format::{
     CpuQuota, NodeIdentity, Ownership, StandbyCachePercent, StatementTimeout, TenantName,
 };
 use pagefill_storage::{
-    COLLECTION_GRACE, InitialSettings, Log, MAX_ISSUER_CLOCK_SKEW, StorageError, TenantBucket,
+    COLLECTION_GRACE, InitialSettings, Log, MAX_ISSUER_CLOCK_SKEW, MAX_STORE_CLOCK_SKEW,
+    StorageError, TenantBucket,
 };
 use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -23,8 +24,6 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A change does not wait longer for a server that is to watch the manifest.
 const WATCH_TIMEOUT: Duration = Duration::from_millis(500);
-/// S3 refuses the requests of a host whose clock is further off. A revocation cannot be taken back.
-const MAX_STORE_CLOCK_LEAD: Duration = Duration::from_secs(15 * 60);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 fn check_size_quota(size_quota_bytes: Option<u64>) -> Result<(), RequestError> {
@@ -177,6 +176,21 @@ impl TenantCommands {
             .await
     }
 
+    /// A revocation covers this host's time, and cannot be taken back. This fails if that time is far
+    /// ahead of the store's, unless the store has stepped back from it.
+    pub fn check_host_clock_lead(&self) -> Result<(), RequestError> {
+        let store = &self.process.store;
+        let lead_ms = (store.get_time_bounds().latest_ms).saturating_sub(store.get_event_time_ms());
+        if Duration::from_millis(lead_ms) > MAX_STORE_CLOCK_SKEW {
+            return Err(ErrorKind::Unavailable.with_message(format!(
+                "the store's clock is {} s behind that of server {}, so a revocation could miss earlier tokens or refuse new ones; correct the clock, or use another server",
+                lead_ms / 1000,
+                self.process.identity.id
+            )));
+        }
+        Ok(())
+    }
+
     /// Revokes the tenant's tokens that were issued before `issued_before_ms`, by default all.
     /// Returns that time once the tenant's group enforces it, and every issuer's clock has passed it.
     pub async fn revoke_tokens(
@@ -195,12 +209,15 @@ impl TenantCommands {
         }
         let earliest_ms = self.process.store.get_time_bounds().earliest_ms;
         let lead = Duration::from_millis(issued_before_ms.saturating_sub(earliest_ms));
-        if lead > MAX_STORE_CLOCK_LEAD {
+        if lead > MAX_STORE_CLOCK_SKEW {
             return Err(ErrorKind::Unavailable.with_message(format!(
                 "the store's clock is {} s ahead of that of server {}, so the revocation could refuse new tokens too; correct the clock, or use another server",
                 lead.as_secs(),
                 self.process.identity.id
             )));
+        }
+        if requested_ms.is_none() {
+            self.check_host_clock_lead()?;
         }
         let write = async move |bucket: TenantBucket| bucket.revoke_tokens(requested_ms).await;
         self.change_manifest(tenant, "the revocation", true, write)

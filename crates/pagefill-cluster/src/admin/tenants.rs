@@ -24,6 +24,7 @@ use crate::{
     message::{Attempt, Operation, Reply, TenantRequest, status::Restoration, wire::Message},
     peers::Peers,
     process::Process,
+    replication::Replication,
     routing::Router,
 };
 
@@ -37,6 +38,7 @@ pub struct TenantCommands {
     pub(super) registry: Arc<Registry>,
     pub(super) peers: Arc<Peers>,
     pub(super) router: Arc<Router>,
+    pub(super) replication: Arc<Replication>,
     #[new(default)]
     pub(super) pin_batches: PinBatches,
 }

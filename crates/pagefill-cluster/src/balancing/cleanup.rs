@@ -89,9 +89,24 @@ impl Balancer {
         }
     }
 
+    /// Like `erase_deleted_tenant`, and first closes a replica that has yet to learn of its deletion.
+    pub async fn erase_purged_tenant(&self, tenant: &TenantName) {
+        // An open that is in progress may have read the manifest before the deletion.
+        drop(self.replicas.lock_directory(tenant).await);
+        if let Some(replica) = self.replicas.find_replica(tenant) {
+            if let Err(error) = replica.log.refresh_manifest(Priority::Commit).await {
+                tracing::debug!(%tenant, %error, "cannot check an open replica");
+            }
+            if replica.is_deleted() {
+                self.replication.close_replica(&replica, false).await;
+            }
+        }
+        self.erase_deleted_tenant(tenant).await;
+    }
+
     /// Deletes the directory of `tenant` if it holds the data of a deleted tenant. An open replica
     /// deletes its own files.
-    pub async fn erase_deleted_tenant(&self, tenant: &TenantName) {
+    async fn erase_deleted_tenant(&self, tenant: &TenantName) {
         if self.replicas.find_replica(tenant).is_some() {
             return;
         }

@@ -303,8 +303,7 @@ impl Takeovers {
             }
             let is_owner = || replica.get_owner().is_some();
             if !is_current && !is_owner() {
-                replica.probe_log().await?;
-                self.replication.check_restarted_members(replica).await?;
+                self.replication.probe_to_known_end(replica).await?;
             }
             if replica.is_deleted() {
                 return Err(StorageError::TenantNotFound(replica.tenant.clone()).into());

@@ -61,6 +61,8 @@ pub(crate) enum Message {
     WatchManifest(TenantName),
     /// The deleted tenants of this name were purged, and the receiver may still have their files.
     EraseFiles(TenantName),
+    /// The tenant's log has reached this end, and has lost records before it.
+    RecordLogEnd(TenantName, pagefill_storage::KnownEnd),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -119,7 +119,7 @@ impl Node {
             let owner_operations = create!(OwnerOperations:
                 process, replicas, replication, compactions, collector, handovers, takeovers,
                 group_changes);
-            let tenants = create!(TenantCommands: process, registry, peers, router);
+            let tenants = create!(TenantCommands: process, registry, peers, router, replication);
             let usage = create!(UsageReports: process, registry, peers, replicas, meter);
             Self {
                 versions,

@@ -240,7 +240,11 @@ impl Node {
                 Response::Done
             }
             Message::EraseFiles(tenant) => {
-                self.balancer.erase_deleted_tenant(&tenant).await;
+                self.balancer.erase_purged_tenant(&tenant).await;
+                Response::Done
+            }
+            Message::RecordLogEnd(tenant, end) => {
+                self.replication.adopt_log_end(&tenant, end);
                 Response::Done
             }
             Message::ReportUsage(tenant) => (self.usage.report_usage(tenant.as_ref()).await)

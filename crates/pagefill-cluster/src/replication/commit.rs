@@ -426,7 +426,7 @@ impl Owner {
                 is_resident: is_resident != Some(false),
                 payload: Arc::new(
                     Commit {
-                        timestamp_ms: replication.process.store.get_unix_time_ms(),
+                        timestamp_ms: replication.process.store.get_event_time_ms(),
                         durable_slot_count: 0,
                         entry_count: 1,
                         layer,

@@ -14,17 +14,17 @@ use std::{
 };
 
 use futures::future::join_all;
-use pagefill_format::{NodeIdentity, TenantName, envelope::Envelope};
-use pagefill_storage::{KnownEnd, StorageError, run_blocking};
+use pagefill_format::{NodeIdentity, Ownership, TenantName, envelope::Envelope};
+use pagefill_storage::{KnownEnd, Log, StorageError, run_blocking};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
-    message::{Reply, TenantRequest},
+    message::{Reply, TenantRequest, wire::Message},
     replication::{Replication, replica::Replica},
 };
 
@@ -189,33 +189,74 @@ impl LogEnds {
 }
 
 impl Replication {
-    /// Fails if a restarted member of the head's group has seen a record that the log has lost.
-    pub async fn check_restarted_members(
-        &self,
-        replica: &Arc<Replica>,
-    ) -> Result<(), StorageError> {
-        let (ownership, servers) = (replica.get_route().ownership, self.registry.get_members());
+    /// Records in `log` the ends that the restarted members of `ownership` have seen, and returns
+    /// whether one of them is after the head.
+    pub async fn record_member_ends(&self, log: &Log, ownership: Option<&Ownership>) -> bool {
+        let (tenant, servers) = (&log.bucket.tenant, self.registry.get_members());
         let is_restarted_member = |server: &&NodeIdentity| {
             (ownership.iter().flat_map(|group| group.iter_members()))
                 .any(|member| member.id == server.id && member != *server)
         };
         let request_end = |server| {
-            let request = TenantRequest::ReadLogEnd.address(&replica.tenant);
+            let request = TenantRequest::ReadLogEnd.address(tenant);
             self.peers.call_with_timeout(server, request, PEER_TIMEOUT)
         };
-        let position = replica.log.get_position();
+        let position = log.get_position();
         let mut has_later_end = false;
         for reply in join_all(servers.iter().filter(is_restarted_member).map(request_end)).await {
             if let Some(Reply::LogEnd(Some(end))) = reply
                 && end.position > position
             {
-                replica.log.record_known_end(end);
+                log.record_known_end(end);
                 has_later_end = true;
             }
         }
-        match has_later_end {
-            true => replica.probe_log().await,
-            false => Ok(()),
+        has_later_end
+    }
+
+    /// Reads the log to its end. Fails if this server or a restarted member of the head's group has
+    /// seen a record that the log has lost.
+    pub async fn probe_to_known_end(&self, replica: &Arc<Replica>) -> Result<(), StorageError> {
+        let mut result = replica.probe_log().await;
+        if result.is_ok() {
+            let ownership = replica.get_route().ownership;
+            if (self.record_member_ends(&replica.log, ownership.as_deref())).await {
+                result = replica.probe_log().await;
+            }
+        }
+        if let Err(StorageError::LogGap { .. }) = result {
+            self.announce_gap(&replica.log).await;
+        }
+        result
+    }
+
+    /// Gives this server and the head's group the proof that `log` has lost records, so that each
+    /// refuses a takeover also when it cannot reach the others.
+    pub(super) async fn announce_gap(&self, log: &Log) {
+        let (end, ownership) = {
+            let head = log.lock_head();
+            (head.get_proven_end(), head.state.ownership.clone())
+        };
+        let (Some(end), tenant) = (end, &log.bucket.tenant) else {
+            return;
+        };
+        self.adopt_log_end(tenant, end);
+        let is_member = |server: &&NodeIdentity| {
+            (ownership.iter().flat_map(|group| group.iter_members()))
+                .any(|member| member.id == server.id && member.id != self.process.identity.id)
+        };
+        let send_end =
+            |server| (self.peers).send_live(server, Message::RecordLogEnd(tenant.clone(), end));
+        let servers = self.registry.get_members();
+        let sends = join_all(servers.iter().filter(is_member).map(send_end));
+        _ = timeout(PEER_TIMEOUT, sends).await;
+    }
+
+    /// Keeps `end`, which a server has seen, as if this one had.
+    pub fn adopt_log_end(&self, tenant: &TenantName, end: KnownEnd) {
+        (self.log_ends).replace_end(tenant, Some(end), |known| known.position >= end.position);
+        if let Some(replica) = self.replicas.find_replica(tenant) {
+            replica.log.record_known_end(end);
         }
     }
 

@@ -5,9 +5,9 @@ use std::sync::{Arc, Weak};
 use pagefill_format::TenantName;
 use pagefill_protocol::Event;
 use pagefill_sqlite::Database;
-use pagefill_storage::{Log, LogCopy, LogObserver, TenantBucket};
+use pagefill_storage::{Log, LogCopy, LogObserver, StorageError, TenantBucket};
 use pagefill_store::Priority;
-use pagefill_volume::Volume;
+use pagefill_volume::{Volume, VolumeError};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
@@ -91,7 +91,11 @@ impl Replication {
             log.clone(),
             self.background_limits.clone(),
         )
-        .await?;
+        .await;
+        if let Err(VolumeError::Storage(StorageError::LogGap { .. })) = volume {
+            self.announce_gap(&log).await;
+        }
+        let volume = volume?;
         let tail_length_hint = log.lock_head().manifest.tail_length_hint;
         let replica = Arc::new(Replica {
             tenant: tenant.clone(),

@@ -70,7 +70,7 @@ async fn issue_token(
     };
     let lifetime = body.expires_in.map(parse_lifetime).transpose()?;
     let issued_at_ms = node.tenants.read_token_issue_time_ms(&tenant).await?;
-    let issued_at = Duration::from_millis(issued_at_ms);
+    let lifetime_start = Duration::from_millis(issued_at_ms.max(node.get_unix_time_ms()));
     let claims = Claims {
         tenant: Some(tenant.to_string()),
         tenant_permission: Some(match body.read_only {
@@ -78,7 +78,8 @@ async fn issue_token(
             false => Permission::ReadWrite,
         }),
         admin_permission: None,
-        expiry_unix_seconds: lifetime.map(|lifetime| issued_at.saturating_add(lifetime).as_secs()),
+        expiry_unix_seconds: lifetime
+            .map(|lifetime| lifetime_start.saturating_add(lifetime).as_secs()),
         issued_at_unix_seconds: Some(issued_at_ms as f64 / 1000.0),
     };
     let key_id = node.keys.select_signing_key().await;

@@ -182,6 +182,7 @@ fn remove_sql(status: &mut TenantStatus) {
     request_body = Option<TenantFields>,
     responses((status = 201, description = "Created", body = Creation)))]
 async fn create_tenant(
+    Extension(authenticator): Extension<Authenticator>,
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<TenantFields>,
 ) -> Result<(StatusCode, Json<Creation>), ApiError> {
@@ -195,7 +196,12 @@ async fn create_tenant(
     };
     let report = node
         .tenants
-        .create_configured_tenant(&tenant, seed.as_ref(), settings)
+        .create_configured_tenant(
+            &tenant,
+            seed.as_ref(),
+            settings,
+            !authenticator.is_disabled(),
+        )
         .await?;
     tracing::info!(%tenant, ?seed, ?settings, "created tenant");
     Ok((StatusCode::CREATED, Json(Creation { txid: report.txid })))
@@ -263,6 +269,9 @@ async fn delete_tenant(
     axum::Extension(authenticator): axum::Extension<crate::Authenticator>,
     request: AdminRequest,
 ) -> Result<StatusCode, ApiError> {
+    if !authenticator.is_disabled() {
+        request.node.tenants.check_host_clock_lead()?;
+    }
     request.node.tenants.delete_tenant(&tenant).await?;
     tracing::info!(%tenant, "deleted tenant");
     if !authenticator.is_disabled() {

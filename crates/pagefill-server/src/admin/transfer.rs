@@ -177,7 +177,12 @@ async fn upload_database(
     })?;
     let txid = node
         .tenants
-        .import_tenant(&tenant, file, settings)
+        .import_tenant(
+            &tenant,
+            file,
+            settings,
+            !transfers.authenticator.is_disabled(),
+        )
         .await?
         .txid;
     tracing::info!(%tenant, ?settings, "created tenant from an upload");

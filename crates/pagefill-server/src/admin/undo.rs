@@ -176,11 +176,15 @@ struct UndeleteRequest {
 #[utoipa::path(post, path = "/admin/v1/tenants/{tenant}/undelete",
     request_body = Option<UndeleteRequest>, responses((status = 200, description = "Success", body = Creation)))]
 async fn undelete_tenant(
+    axum::Extension(authenticator): axum::Extension<crate::Authenticator>,
     TenantPath(tenant): TenantPath,
     AdminRequest { node, body, .. }: AdminRequest<UndeleteRequest>,
 ) -> JsonResult<Creation> {
     let txid = node.tenants.undelete_tenant(&tenant, body.epoch).await?;
     tracing::info!(%tenant, %txid, "undeleted tenant");
+    if !authenticator.is_disabled() {
+        node.tenants.wait_for_revocation_time(&tenant).await;
+    }
     Ok(Json(Creation { txid }))
 }
 

@@ -23,6 +23,12 @@ impl LogHead {
         }
     }
 
+    /// Returns the end that the proofs show, if the head has not reached it.
+    pub fn get_proven_end(&self) -> Option<KnownEnd> {
+        (self.proofs.position > self.state.position)
+            .then(|| self.create_known_end(self.proofs.position))
+    }
+
     /// Returns `None` if the manifest alone shows how far the log has reached.
     pub fn get_known_end(&self) -> Option<KnownEnd> {
         (self.state.position > self.manifest.state.position && !self.state.is_deleted)
