@@ -130,7 +130,12 @@ async function sendWithKey(post, keyedUrl, body, origin, deadline) {
   const times = `time=${convertTime(origin, performance.now())}; deadline=${convertTime(origin, deadline)}`;
   const parameters = origin.position ? `${times}; position=${origin.position}` : times;
   const sendCopy = (/** @type {string} */ attempt, /** @type {number} */ end) => {
+    /** @type {Record<string, string>} */
     const headers = { "idempotency-key": key, "pagefill-attempt": `${attempt}; ${parameters}` };
+    // Without this header, a proxy applies its ordinary timeout even to a schema change.
+    if (origin.isProxy) {
+      headers["pagefill-timeout-ms"] = String(Math.max(1, Math.ceil(end - performance.now())));
+    }
     return postKeyed(post, keyedUrl, headers, body, end);
   };
   const expiresAt = deadline + KEYED_MARGIN_MS;

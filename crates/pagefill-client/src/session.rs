@@ -237,7 +237,7 @@ impl Session {
             application_key,
             // The baton of a transaction is invalid in another tenant.
             stream_epoch: self.stream_epoch.filter(|_| self.transaction.is_none()),
-            replayed_baton: None,
+            ..Safety::default()
         };
         let (mut reply, transcript) = match &mut self.transaction {
             Some(transaction) => {
@@ -336,7 +336,8 @@ impl Session {
                 return Err(failure);
             };
             let replay_error = loop {
-                if !transcript.begin_replay(sent_at, self.router.get_route_tag()) {
+                let (route_tag, epoch) = (self.router.get_route_tag(), self.router.get_epoch());
+                if !transcript.begin_replay(sent_at, route_tag, epoch) {
                     return Err(failure);
                 }
                 match self.replay_transaction(transcript, deadline).await {

@@ -38,6 +38,8 @@ pub(crate) struct Transcript {
     answered_at: Instant,
     /// The tenant's route at `answered_at`.
     route_tag: Option<RouteTag>,
+    /// The epoch of the latest reply that had one. It shows a failover behind a proxy, which sends no route.
+    epoch: Option<u64>,
 }
 
 impl Transcript {
@@ -48,6 +50,7 @@ impl Transcript {
             replay_count: 0,
             answered_at: Instant::now(),
             route_tag: None,
+            epoch: None,
         }
     }
 
@@ -68,6 +71,7 @@ impl Transcript {
             response_hash,
         });
         (self.answered_at, self.route_tag) = (Instant::now(), route_tag);
+        self.epoch = reply.epoch.or(self.epoch);
         Some(self)
     }
 
@@ -75,9 +79,16 @@ impl Transcript {
     ///
     /// One that was only idle for too long is not replayed. Its program would otherwise pass every
     /// test, and fail only when other writers are busy.
-    pub fn begin_replay(&mut self, sent_at: Instant, route_tag: Option<RouteTag>) -> bool {
+    pub fn begin_replay(
+        &mut self,
+        sent_at: Instant,
+        route_tag: Option<RouteTag>,
+        epoch: Option<u64>,
+    ) -> bool {
         self.replay_count += 1;
+        let has_failed_over =
+            route_tag != self.route_tag || (self.epoch.is_some() && epoch > self.epoch);
         self.replay_count <= MAX_REPLAY_COUNT
-            && (route_tag != self.route_tag || sent_at - self.answered_at < MIN_IDLE_TIMEOUT)
+            && (has_failed_over || sent_at - self.answered_at < MIN_IDLE_TIMEOUT)
     }
 }

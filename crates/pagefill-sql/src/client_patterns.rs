@@ -199,6 +199,30 @@ pub(crate) fn is_object_begin(stmt: &Stmt) -> bool {
         )
 }
 
+/// Returns whether `request` has the form in which a transaction object of `@libsql/client` sends
+/// the application's SQL. The object does not notice if that SQL ends its transaction.
+pub fn is_object_call(request: &StreamRequest) -> bool {
+    match request {
+        StreamRequest::Sequence(_) => true,
+        StreamRequest::Batch { batch } => {
+            (batch.steps.iter()).all(|step| step.stmt.want_rows == Some(true))
+        }
+        _ => false,
+    }
+}
+
+/// Returns whether a stream belongs to such an object after `request`, given `has_object` before it.
+pub fn track_transaction_object(has_object: bool, request: &StreamRequest) -> bool {
+    match request {
+        StreamRequest::Execute { stmt } => is_object_begin(stmt),
+        StreamRequest::Batch { batch } if !is_object_call(request) => {
+            matches!(&batch.steps[..], [begin, calls @ ..] if is_object_begin(&begin.stmt)
+                && calls.iter().all(|step| step.stmt.want_rows == Some(true)))
+        }
+        _ => has_object,
+    }
+}
+
 /// If `batch` is one transaction without conditions, makes each step depend on the one before it,
 /// so that it cannot commit without a statement that failed. Returns whether it was.
 pub fn make_transaction_atomic(batch: &mut Batch) -> bool {

@@ -40,7 +40,7 @@ pub use allocation_guard::{
 };
 pub use client_patterns::{
     DiscardedState, answer_rollback, answer_savepoint_rollback, find_discarded_state,
-    find_lone_auto_vacuum, make_transaction_atomic,
+    find_lone_auto_vacuum, is_object_call, make_transaction_atomic, track_transaction_object,
 };
 pub use counters::{Counters, SetZeros};
 pub use executor::{FileRecovery, RowCounts};

@@ -9,6 +9,7 @@ use hyper::{HeaderMap, Response};
 use pagefill_hrana::keys::{
     ATTEMPT_HEADER, DEADLINE_HEADER, EPOCH_HEADER, KEY_HEADER, PROXY_HEADER, RESTART_BATON_HEADER,
 };
+use pagefill_hrana::route::ROUTE_HEADER;
 use tokio::time::Instant;
 
 use super::Sender;
@@ -71,6 +72,7 @@ impl ForwardedRequest<'_> {
         let safety = Safety {
             may_commit: self.may_commit(),
             is_in_transaction: self.is_in_transaction,
+            is_retried_by_sender: self.headers.contains_key(ROUTE_HEADER),
             ..Safety::default()
         };
         let headers = filter_headers(self.headers, |name| {

@@ -456,11 +456,23 @@ impl<'a> Delivery<'a> {
         };
         match step {
             Some(step) => step,
-            // An open copy can still tell what has happened.
-            None if self.safety.may_commit && !self.open_servers.is_empty() => {
-                Step::Send(Trigger::Never)
+            None if !self.safety.may_commit || self.open_servers.is_empty() => {
+                Step::Finish(Err(failure))
             }
-            None => Step::Finish(Err(failure)),
+            None if self.request.is_forwarded && failure.remedy.is_some() => {
+                self.handle_refused_hedge(failure)
+            }
+            // An open copy can still tell what has happened.
+            None => Step::Send(Trigger::Never),
+        }
+    }
+
+    /// Only the sender of a forwarded request can correct a refused copy, such as one whose deadline
+    /// it has renewed since. So it gets an unknown outcome once every open copy is on a failed server.
+    fn handle_refused_hedge(&mut self, failure: Failure) -> Step {
+        match (self.open_servers.iter()).all(|server| server.get_failure_time().is_some()) {
+            true => Step::Finish(Err(failure)),
+            false => self.start_round(),
         }
     }
 
@@ -501,8 +513,9 @@ impl<'a> Delivery<'a> {
             self.is_commit_in_doubt(),
         );
         let delay = match remedy {
-            // The driver applies these itself.
-            _ if self.request.is_forwarded && remedy != Remedy::DiscardRoute => return None,
+            // The sender applies these itself.
+            _ if self.request.is_forwarded && remedy.replaces_key() => return None,
+            Remedy::Wait(_) if self.safety.is_retried_by_sender => return None,
             Remedy::Wait(delay) => {
                 // Each refusal costs an overloaded server a part of what the request would.
                 let factor = if is_in_doubt {

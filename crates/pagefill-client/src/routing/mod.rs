@@ -50,6 +50,8 @@ pub(crate) struct Safety {
     pub stream_epoch: Option<u64>,
     /// Of the lost transaction that it replays. A tenant that was created or restored since refuses its key.
     pub replayed_baton: Option<HeaderValue>,
+    /// Whether it is forwarded for a driver, which repeats it after `Retry-After`. Knex does not.
+    pub is_retried_by_sender: bool,
 }
 
 /// What the client of a proxy has demanded of its request, on the store's clock and in the tenant's log.

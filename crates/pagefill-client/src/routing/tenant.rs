@@ -141,6 +141,11 @@ impl Router {
         Some(self.tenant.lock_state().route.as_ref()?.tag)
     }
 
+    /// Returns the epoch of the latest `Pagefill-Position`, which also passes a proxy.
+    pub fn get_epoch(&self) -> Option<u64> {
+        Some(self.tenant.lock_state().position?.0)
+    }
+
     /// Returns the first of the owner, the standby, the witness and the seeds that is not in
     /// `excluded`. If all have failed, returns the one that failed first.
     pub(super) fn select_target(&self, excluded: &[Arc<Server>]) -> Option<Target> {

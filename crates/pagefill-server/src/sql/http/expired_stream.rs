@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Response};
 use pagefill_cluster::{Baton, TransactionState};
 use pagefill_hrana::{PipelineResponse, StreamRequest, StreamResponse};
-use pagefill_sql::{answer_rollback, answer_savepoint_rollback};
+use pagefill_sql::{answer_rollback, answer_savepoint_rollback, is_object_call};
 
 use crate::ApiError;
 
@@ -23,10 +23,12 @@ pub(super) fn report_stream_error(error: ApiError, baton: Option<&str>) -> Respo
 ///
 /// The stream continues if the transaction was all of its state. Otherwise it keeps the expired
 /// baton, so that no statement runs without its pragmas, temporary objects or stored SQL. After a
-/// ROLLBACK TO it keeps that baton too, and so its transaction stays lost.
+/// ROLLBACK TO it keeps that baton too, and so its transaction stays lost. So it does after a
+/// ROLLBACK that may come from a transaction object of `@libsql/client`, which speaks Hrana 2.
 pub(super) fn answer_expired_rollback(
     baton: &str,
     requests: &[StreamRequest],
+    is_hrana_2: bool,
 ) -> Option<PipelineResponse> {
     use StreamRequest::{Close, GetAutocommit};
     let (closes_stream, requests) = match requests {
@@ -50,8 +52,9 @@ pub(super) fn answer_expired_rollback(
         );
     }
     responses.extend(closes_stream.then_some(StreamResponse::Close));
+    let may_continue = is_autocommit && !(is_hrana_2 && is_object_call(rollback));
     let next_baton = match Baton::decode(baton) {
-        Ok(baton) if is_autocommit && baton.transaction == TransactionState::Open => {
+        Ok(baton) if may_continue && baton.transaction == TransactionState::Open => {
             baton.discard_stream().encode()
         }
         _ => baton.to_owned(),

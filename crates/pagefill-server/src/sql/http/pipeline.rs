@@ -39,6 +39,7 @@ pub(crate) async fn answer_pipeline_request(
     request: Request,
 ) -> Response {
     let keyed_tenant = (request.uri().path() == KEYED_PIPELINE_PATH).then(|| tenant.clone());
+    let is_hrana_2 = request.uri().path().ends_with("/v2/pipeline");
     let route_query = RouteQuery::from_request(state, &tenant, request.headers());
     let route_query = match route_query {
         Ok(query) => query,
@@ -52,7 +53,9 @@ pub(crate) async fn answer_pipeline_request(
     {
         Ok(request) => {
             let deadline = request.grant.deadline;
-            let mut response = execute_pipeline(state, request).await.into_response();
+            let mut response = execute_pipeline(state, request, is_hrana_2)
+                .await
+                .into_response();
             let (is_authorized, status) = (is_token_accepted(&response), response.status());
             // A client that still waits needs the route to try another server.
             let may_retry = (status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
@@ -79,6 +82,7 @@ async fn execute_pipeline(
         body,
         _reservations,
     }: Authorized<PipelineRequest>,
+    is_hrana_2: bool,
 ) -> Result<Response, ApiError> {
     if let Some(index) = body.requests.iter().position(StreamRequest::is_internal) {
         return Err(ApiError::invalid_request(format!(
@@ -94,7 +98,7 @@ async fn execute_pipeline(
     let expired_answer = (baton
         .as_deref()
         .filter(|_| grant.profile == ClientProfile::Hrana))
-    .and_then(|baton| answer_expired_rollback(baton, &body.requests));
+    .and_then(|baton| answer_expired_rollback(baton, &body.requests, is_hrana_2));
     let tracked_request = (state.http_drain).track_request(baton.as_deref(), closes_stream);
     let result = state.backend.execute(&tenant, body, grant, key).await;
     let next_baton = result.as_ref().map(|(json, _)| find_baton(json));

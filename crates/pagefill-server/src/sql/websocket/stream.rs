@@ -10,6 +10,7 @@ use pagefill_hrana::{Error, StreamRequest, StreamResponse};
 use pagefill_sql::{
     Access, Boundary, ExpectedTransaction, LostResult, StreamEffects, answer_rollback,
     answer_savepoint_rollback, find_discarded_state, find_lone_auto_vacuum,
+    track_transaction_object,
 };
 use tokio::io::AsyncBufReadExt;
 use tokio::sync::mpsc;
@@ -84,6 +85,7 @@ pub(super) async fn serve_stream(
         unfinished_cursor: None,
         transaction: None,
         is_connection_modified: false,
+        has_transaction_object: false,
         failure: None,
     };
     let disconnect = task.socket.disconnect.clone();
@@ -133,6 +135,8 @@ struct StreamTask {
     transaction: Option<Arc<()>>,
     /// Whether the stream cannot continue on a new connection.
     is_connection_modified: bool,
+    /// Whether the latest request has come from a transaction object of `@libsql/client`.
+    has_transaction_object: bool,
     failure: Option<Failure>,
 }
 
@@ -244,6 +248,8 @@ impl StreamTask {
         if job.operation.is_close() {
             return self.failure.as_ref().map(|_| Ok(CLOSE_RESPONSE.to_owned()));
         }
+        self.has_transaction_object =
+            track_transaction_object(self.has_transaction_object, request);
         let effects = &job.effects;
         if let Err(error) = self.check_token(job).map_err(Error::from) {
             if effects.may_open_transaction()
@@ -273,11 +279,24 @@ impl StreamTask {
             return Some(Err(error));
         };
         if !matches!(request, StreamRequest::Describe(_))
-            && let Err(error) = self.roll_back().await
+            && let Err(error) = self.run_client_rollback().await
         {
             return Some(Err(error));
         }
         Some(Ok(encode_response(&response)))
+    }
+
+    /// Like `roll_back`, but the later statements of a transaction object fail, as they would autocommit.
+    async fn run_client_rollback(&mut self) -> Result<(), Error> {
+        self.roll_back().await?;
+        if self.has_transaction_object {
+            let message = "the statement was not run, because its transaction was rolled back";
+            self.failure.get_or_insert(Failure {
+                error: Error::new("TRANSACTION_CLOSED", message),
+                recovery: Recovery::BeginOrRollback,
+            });
+        }
+        Ok(())
     }
 
     /// Ends the transaction of a stream that has failed, and the failure if its other state is intact.
@@ -322,6 +341,8 @@ impl StreamTask {
         };
         while let Some(job) = jobs.pop_front_if(is_in_pipeline) {
             if let Operation::Pipeline(request) = job.operation {
+                self.has_transaction_object =
+                    track_transaction_object(self.has_transaction_object, &request);
                 requests.push(request);
                 effects.push(job.effects);
                 responders.push(job.responder);
@@ -407,7 +428,9 @@ impl StreamTask {
             let result = match rollback_response.filter(|_| error.code == "STREAM_EXPIRED") {
                 // A request after the ROLLBACK was lost too, and may have been the next BEGIN.
                 Some(response) if index + 1 < request_count => Ok(encode_response(&response)),
-                Some(response) => self.roll_back().await.map(|()| encode_response(&response)),
+                Some(response) => {
+                    (self.run_client_rollback().await).map(|()| encode_response(&response))
+                }
                 None => {
                     (savepoint_response.as_ref().map(encode_response)).ok_or_else(|| error.clone())
                 }
