@@ -155,6 +155,11 @@ class Connection {
       // This closes the stream whatever its result, so the transaction cannot commit.
       await transaction.rollback().catch(() => {});
       this.#transaction = this.#transactionError = undefined;
+    } else if (statement.type === "savepointRollback" && transaction) {
+      // In a lost transaction it succeeds without effect, or Knex would replace the program's error.
+      return this.#sendRequest((target) => target.execute({ sql, args }), false).catch((error) =>
+        this.#transactionError ? undefined : Promise.reject(error),
+      );
     } else if (statement.type === "setting") {
       return this.#changeSetting(statement.name, sql);
     } else {

@@ -9,6 +9,7 @@ const BEGIN_PATTERN =
   /^begin( deferred| immediate| exclusive| readonly)?(?: transaction(?: \w+)?)?$/;
 const COMMIT_PATTERN = /^(?:commit|end)(?: transaction(?: \w+)?)?$/;
 const ROLLBACK_PATTERN = /^rollback(?: transaction(?: \w+)?)?$/;
+const SAVEPOINT_ROLLBACK_PATTERN = /^rollback(?: transaction(?: \w+)?)? to (?:savepoint )?[^ ;]+$/;
 const CONTROL_PATTERN = /^(?:begin|commit|end|rollback|pragma)\b[^;]*$/;
 const PRAGMA_PATTERN = /^pragma (?:\w+ \. )?(\w+) [=(]/;
 /** Finds a pragma that sets `query_only` to anything but true. */
@@ -32,7 +33,7 @@ const SETTING_NAMES = [
 /**
  * @typedef {{ type: "begin", mode: import("@libsql/client").TransactionMode }
  *   | { type: "setting", name: string }
- *   | { type: "commit" | "rollback" | "select" | "other" }} Statement
+ *   | { type: "commit" | "rollback" | "savepointRollback" | "select" | "other" }} Statement
  */
 
 /**
@@ -70,6 +71,9 @@ function classifyStatement(sql) {
   }
   if (ROLLBACK_PATTERN.test(tokens)) {
     return { type: "rollback" };
+  }
+  if (SAVEPOINT_ROLLBACK_PATTERN.test(tokens)) {
+    return { type: "savepointRollback" };
   }
   return { type: /^select\b/.test(tokens) ? "select" : "other" };
 }

@@ -89,6 +89,20 @@ for (const [fault, otherCode, isApplied] of FAULTS) {
   });
 }
 
+test("ROLLBACK TO in a lost transaction keeps the program's error", async () => {
+  for (const text of ["nested", "ROLLBACK TO"]) {
+    const outer = await database.transaction();
+    injectFault(text, "refusal");
+    async function insertAndFail(inner: Knex): Promise<void> {
+      await insertRow(inner, "nested").catch(() => {});
+      throw new RangeError("expected failure");
+    }
+    await assert.rejects(outer.transaction(insertAndFail), RangeError);
+    await assert.rejects(outer.commit(), { code: "OVERLOADED" });
+  }
+  await assertStoredNames();
+});
+
 test("a savepoint that fails to begin or end reports its own error", async () => {
   for (const text of ["SAVEPOINT", "RELEASE"]) {
     const outer = await database.transaction();
