@@ -632,3 +632,14 @@ Reading found no defect. These could have affected an answer:
 - The Ruby, PHP and Go drivers on the C library, which have only the scripted failovers of `tests/clients`.
 - Restores in place under the Python and JavaScript drivers, and `copy` during an upgrade.
 - The simulation and the model check were not repeated as part of this check.
+
+## After the fixes of bugs 285 to 464
+
+Model-run checks that wrote none of the fixes ran these.
+
+| Commit | Check | Result |
+|---|---|---|
+| `3e901ac5` | Six histories of all drivers, with 172 faults and 108,341 operations, among them two rolling upgrades from `0059abb1` | No loss or wrong answer |
+| `97917723` | 39 losses of a rack among six servers, at both levels and with failing store reads. The load had 1,762 schema statements, 454 `ANALYZE`, full-text tables, R-Trees and 10,347 abandoned requests | All 340,869 stored rows equal stock SQLite's, and all but one of 252,890 answers |
+
+That answer was the empty row of `PRAGMA incremental_vacuum`. The layout of `sqlite_schema` differed from the replay's for an unknown reason, and stock SQLite gives the tenant's answer on the tenant's file.

@@ -4,17 +4,18 @@ Knex's `timeoutMs` is far longer. The test uses `--timeout 2s` for the default o
 in a transaction.
 """
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.driver_programs import run_knex
 from support.proxy import start_proxy
 from support.tenant import start_group
 
 CASES = [Case(bug=458)]
+RESOURCES = Resources(cores=1)
 
 PROGRAM = """
 const connection = { url: process.env.URL, timeoutMs: 600000 };
 const database = knex({ client: PagefillClient, connection, useNullAsDefault: true });
-const sql = `CREATE TABLE totals AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 40000000)
+const sql = `CREATE TABLE totals AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 80000000)
   SELECT count(*) AS total FROM n`;
 const start = performance.now();
 const operation = process.env.IS_CONTROL ? database.transaction((transaction) => transaction.raw(sql)) : database.raw(sql);

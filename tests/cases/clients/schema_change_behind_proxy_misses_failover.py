@@ -7,16 +7,17 @@ connects the driver to the servers.
 import signal
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, Resources, run_case
 from support.driver_programs import start_driver
 from support.proxy import start_tenant_proxy
 from support.tenant import list_seed_urls, start_group
 
 CASES = [Case(bug=460)]
+RESOURCES = Resources(seconds=60, cores=1)
 
 TIMEOUT_SECONDS = 4
 SCHEMA_CHANGE = (
-    "CREATE TABLE totals AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 80000000) "
+    "CREATE TABLE totals AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 160000000) "
     "SELECT count(*) AS total FROM n"
 )
 
