@@ -14,6 +14,8 @@ mod _native {
     #[pymodule_export]
     use crate::operation::Task;
     #[pymodule_export]
+    use crate::process::wait_for_callbacks;
+    #[pymodule_export]
     use crate::statement::Statement;
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

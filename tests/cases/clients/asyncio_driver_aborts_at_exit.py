@@ -14,7 +14,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import build_python_command
 from support.tenant import start_tenant
 
-CASES = [Case(bug=390, expected_failure="expected exit status 0 in", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=390)]
 RESOURCES = Resources(seconds=90, cores=1)
 RUN_COUNT = 200
 CONCURRENCY = 4

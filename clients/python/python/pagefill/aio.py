@@ -7,13 +7,14 @@ stays applied, so roll back after any cancellation.
 from __future__ import annotations
 
 import asyncio
+import atexit
 import sqlite3
 from collections.abc import Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._base_connection import BaseConnection, Parameters, parse_isolation_level
 from ._base_cursor import NO_ROW, BaseCursor
-from ._native import Task
+from ._native import Task, wait_for_callbacks
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -21,6 +22,8 @@ if TYPE_CHECKING:
 __all__ = ["Connection", "Cursor", "connect"]
 
 ResourceT = TypeVar("ResourceT", "Connection", "Cursor")
+
+atexit.register(wait_for_callbacks)
 
 
 class Opening(Coroutine[Any, Any, ResourceT], Generic[ResourceT]):
