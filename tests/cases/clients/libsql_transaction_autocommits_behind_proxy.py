@@ -11,10 +11,7 @@ from support.clients import build_node_command, run_client
 from support.proxy import start_proxy
 from support.tenant import start_group
 
-CASES = [
-    Case(bug=465, expected_failure="expected no row of a transaction"),
-    Case(bug=465, flags="--idle", expected_failure="expected no row of a transaction"),
-]
+CASES = [Case(bug=465), Case(bug=465, flags="--idle")]
 
 NODE_SOURCE = """
 import { setTimeout } from "node:timers/promises";

@@ -25,6 +25,14 @@ use crate::sql::stream::report_invalid_response;
 use crate::sql::tenant::Tenant;
 use crate::{ApiError, AppState};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Endpoint {
+    Hrana2,
+    Hrana3,
+    /// That of drivers and proxies.
+    Keyed,
+}
+
 pub(super) async fn serve_pipeline(
     ClientState(state): ClientState,
     Tenant(tenant): Tenant,
@@ -38,8 +46,12 @@ pub(crate) async fn answer_pipeline_request(
     tenant: TenantName,
     request: Request,
 ) -> Response {
-    let keyed_tenant = (request.uri().path() == KEYED_PIPELINE_PATH).then(|| tenant.clone());
-    let is_hrana_2 = request.uri().path().ends_with("/v2/pipeline");
+    let endpoint = match request.uri().path() {
+        KEYED_PIPELINE_PATH => Endpoint::Keyed,
+        path if path.ends_with("/v2/pipeline") => Endpoint::Hrana2,
+        _ => Endpoint::Hrana3,
+    };
+    let keyed_tenant = (endpoint == Endpoint::Keyed).then(|| tenant.clone());
     let route_query = RouteQuery::from_request(state, &tenant, request.headers());
     let route_query = match route_query {
         Ok(query) => query,
@@ -53,7 +65,7 @@ pub(crate) async fn answer_pipeline_request(
     {
         Ok(request) => {
             let deadline = request.grant.deadline;
-            let mut response = execute_pipeline(state, request, is_hrana_2)
+            let mut response = execute_pipeline(state, request, endpoint)
                 .await
                 .into_response();
             let (is_authorized, status) = (is_token_accepted(&response), response.status());
@@ -82,7 +94,7 @@ async fn execute_pipeline(
         body,
         _reservations,
     }: Authorized<PipelineRequest>,
-    is_hrana_2: bool,
+    endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
     if let Some(index) = body.requests.iter().position(StreamRequest::is_internal) {
         return Err(ApiError::invalid_request(format!(
@@ -94,11 +106,12 @@ async fn execute_pipeline(
         _ => (false, None),
     };
     let baton = body.baton.clone();
-    // A native client continues with the restart baton.
-    let expired_answer = (baton
-        .as_deref()
-        .filter(|_| grant.profile == ClientProfile::Hrana))
-    .and_then(|baton| answer_expired_rollback(baton, &body.requests, is_hrana_2));
+    // A native client continues with the restart baton, and a proxy answers its own client.
+    let expired_answer = (baton.as_deref())
+        .filter(|_| grant.profile == ClientProfile::Hrana && endpoint != Endpoint::Keyed)
+        .and_then(|baton| {
+            answer_expired_rollback(baton, &body.requests, endpoint == Endpoint::Hrana2)
+        });
     let tracked_request = (state.http_drain).track_request(baton.as_deref(), closes_stream);
     let result = state.backend.execute(&tenant, body, grant, key).await;
     let next_baton = result.as_ref().map(|(json, _)| find_baton(json));
