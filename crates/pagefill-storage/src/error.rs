@@ -52,6 +52,14 @@ pub enum StorageError {
         "tenant {tenant} has durability `replicated`, and no server has shipped the acknowledged commits that may follow txid {txid}, the last in the bucket; --shipped accepts that state"
     )]
     UnshippedTail { tenant: TenantName, txid: Txid },
+    #[error(
+        "tenant {tenant} refuses all tokens until Unix time {}, since they were revoked under a wrong clock; fork it to another name, or wait",
+        valid_from_ms / 1000
+    )]
+    FutureRevocation {
+        tenant: TenantName,
+        valid_from_ms: u64,
+    },
     #[error("no restore point at {target}; {nearest}")]
     NoRestorePoint { target: String, nearest: String },
 }

@@ -84,7 +84,15 @@ impl TenantBucket {
         if sweep_request.is_some() && finish_deletion(self).await? {
             return Err(StorageError::TenantNotFound(self.tenant.clone()));
         }
-        Ok(now_ms.max(manifest.tokens_valid_from_ms))
+        // The name's next tenant would inherit an earlier time, and so accept a token of this date.
+        let valid_from_ms = manifest.tokens_valid_from_ms;
+        if inherit_revocation_time_ms(&manifest, &self.store) < valid_from_ms {
+            return Err(StorageError::FutureRevocation {
+                tenant: self.tenant.clone(),
+                valid_from_ms,
+            });
+        }
+        Ok(now_ms.max(valid_from_ms))
     }
 
     /// Returns once a token that is dated now is not revoked, as it is for a moment after a deletion.

@@ -4,19 +4,20 @@ While the store's `Date` is 15.5 minutes ahead, a tenant is deleted and created 
 API issues a token, which it dates at the inherited revocation time. The tenant is deleted, and a third one is created.
 That creation lowers the revocation time, so the token reads the third tenant once its date has passed.
 
-Expected: AUTH_JWT_INVALID. The script advances `Date` to reach the token's date; with `--wait` it sleeps instead.
+Expected: no such token, or AUTH_JWT_INVALID.
+The script advances `Date` to reach the token's date; with `--wait` it sleeps instead.
 `--control` leaves `Date` correct during the first deletion.
 """
 
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, run_case
+from harness import BugFound, Case, Cluster, RequestError, run_case
 from support.authentication import create_tenant, issue_token, start_cluster
 from support.store_date import shift_date
 from support.tenant import try_statement
 
-CASES = [Case(bug=466, expected_failure="expected AUTH_JWT_INVALID for a token of the deleted")]
+CASES = [Case(bug=466)]
 DATE_OFFSET_SECONDS = 930
 
 
@@ -29,7 +30,12 @@ def check_token(cluster: Cluster, is_control: bool) -> str:
     expiry_time = time.monotonic() + DATE_OFFSET_SECONDS + 5
     cluster.call_admin("PUT", "tenants/app")
     shift_date(cluster, 0)
-    earlier_token = issue_token(cluster, "app")
+    try:
+        earlier_token = issue_token(cluster, "app")
+    except RequestError as error:
+        if is_control or "refuses all tokens until" not in str(error):
+            raise
+        return "no token was issued with a future date"
     cluster.call_admin("DELETE", "tenants/app")
     cluster.execute_sql("app", "INSERT INTO t VALUES ('secret')", token=create_tenant(cluster, "app"))
     if "--wait" in sys.argv:
