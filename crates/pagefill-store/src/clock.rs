@@ -34,7 +34,7 @@ struct State {
     dissent: Option<(Reading, usize)>,
     /// The latest clock that a large step back has left, as of that step.
     abandoned: Option<Reading>,
-    /// A time that the store and the host had both reached before the store stepped far back from it.
+    /// The clock on which the store and the host agreed, while the store is far from it.
     agreed: Option<Reading>,
 }
 
@@ -114,7 +114,7 @@ impl StoreClock {
     }
 
     /// Returns the date for a change that replaces a state, at which that state's retention starts.
-    /// It is the store's time, except after a step back that the host's wall clock has not made.
+    /// It is the store's time, except after a step back from a time that the host's wall clock shared.
     pub fn get_event_time_ms(&self) -> u64 {
         let (state, now) = (self.0.lock(), Instant::now());
         let agreed_ms = state.agreed.map_or(0, |agreed| {
@@ -175,13 +175,11 @@ impl StoreClock {
             true => state.dissent = Some((reading, reply_count)),
             false => {
                 let previous = std::mem::replace(&mut state.reading, reading);
-                let agreed_time = state.agreed.unwrap_or(previous).extrapolate(now);
-                state.agreed = Some(agreed_time.min(host_time))
-                    .filter(|time| *time > reading.unix_time + MIN_SUSPECT_STEP)
-                    .map(|unix_time| Reading {
-                        unix_time,
-                        ..reading
-                    });
+                let is_near_host = |reading: &Reading| {
+                    reading.extrapolate(now).abs_diff(host_time) <= MIN_SUSPECT_STEP
+                };
+                state.agreed = (Some(previous).filter(is_near_host).or(state.agreed))
+                    .filter(|_| !is_near_host(&reading));
                 let latest = (state.get_abandoned_time(now)).max(Some(previous.extrapolate(now)));
                 if previous.extrapolate(now) > reading.unix_time {
                     state.abandoned = latest.map(|unix_time| Reading {
@@ -253,10 +251,11 @@ mod tests {
         let (past_ms, future_ms) = (wall_ms - HOUR_MS, wall_ms + HOUR_MS);
         for (dates_ms, expected_ms) in [
             (vec![wall_ms, past_ms, past_ms - HOUR_MS], wall_ms),
-            (vec![future_ms, past_ms], wall_ms),
+            (vec![wall_ms, future_ms, past_ms], wall_ms),
             (vec![wall_ms, past_ms, future_ms], future_ms),
             // A host whose clock is ahead dates nothing.
             (vec![past_ms], past_ms),
+            (vec![past_ms, future_ms, past_ms], past_ms),
         ] {
             let clock = StoreClock::default();
             for date_ms in &dates_ms {

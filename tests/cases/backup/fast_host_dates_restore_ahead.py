@@ -13,7 +13,7 @@ from support.cluster import SMALL_SERVER_FLAGS
 from support.processes import build_faketime_environment
 from support.store_date import shift_date
 
-CASES = [Case(bug=468, expected_failure="rows that were acknowledged before")]
+CASES = [Case(bug=468)]
 HOST_OFFSET_SECONDS = 300
 
 
