@@ -15,6 +15,8 @@ Its first answers took 293 / 3,824 ms (median / p99) after the racks' losses, an
 4. **Where does the time go at 600 servers?** The large run kept the samples of two clients and no server's timeline, so it could not divide a first answer into detection, CPU, the store and peers, nor say which machines were last. Loopback cannot either: its detection has no round trip, and its servers share their cores. The same layout runs on `a657a6ed`, with each machine's counters and every request's log line.
 5. **Do the changes that followed hold at that size?** They concern the store's shared link, slow machines and a zone's CPU, and were measured only in models and on one machine. The same command runs again. A smaller fleet would have neither the slow machines nor 600 peers for each server, and could not be compared.
 
+6. **Do the fixes of bugs 362 to 368, and the shorter detection, bring 600 servers within twice the limit?** One machine has no stolen CPU that differs between servers, no shared egress of 600 readers, and too few partners for each server to show uneven placement. The command is that of question 5. A rehearsal with 18 servers first checks that the current build gets through the setup on separate machines.
+
 ## What did not scale in the benchmark
 | Problem | Change |
 |---|---|

@@ -8,12 +8,13 @@ some of its tenants fail over. Expected: every tenant that the report counts as 
 import json
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 from harness import BINARY, BugFound, Case, Cluster, Resources, run_case, wait_until
 
-CASES = [Case(bug=385, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine")]
+CASES = [Case(bug=385, excluded="It measures rates, and needs a quiet machine")]
 RESOURCES = Resources(seconds=90, cores=2, memory_gib=4)
 
 STORE_HOST, CLIENT_HOST = "127.0.0.2", "127.0.0.3"
@@ -51,9 +52,12 @@ def check_report(cluster: Cluster, is_control: bool) -> str:
     if any(process.wait(120) for process in processes.values()):
         raise RuntimeError(f"a host failed: {(directory / f'{CLIENT_HOST}.log').read_text()[-500:]}")
 
-    reports = [json.loads((directory / f"{host}.json").read_text()) for host in processes]
-    lost_tenants = {answer["tenant"] for report in reports for answer in report.get("first_answers", [])}
-    events = [event for report in reports for event in report.get("server_events", [])]
+    report_paths = [directory / f"{host}.json" for host in processes]
+    merge_command = [command[0], "merge", *report_paths, "--work-directory", directory, "--json", directory / "all"]
+    subprocess.run(merge_command, check=True, capture_output=True)
+    report = json.loads((directory / "all").read_text())
+    lost_tenants = {answer["tenant"] for answer in report["first_answers"]}
+    events = [event for event in report["server_events"] if event["time_ms"] >= 0]
     missing_tenants = lost_tenants - {event["tenant"] for event in events if "takeover_ms" in event}
     lines = [line for path in (directory / "logs").glob("server-*.log") for line in path.read_text().splitlines()]
     moved_tenants = {json.loads(line)["tenant"] for line in lines if '"previous_owner":"server-0-0"' in line}

@@ -136,6 +136,7 @@ async fn run_command(
                 let bytes = std::fs::read(&path).with_context(context)?;
                 report.merge(serde_json::from_slice(&bytes).with_context(context)?);
             }
+            campaign::server_log::remove_departed_tenants(&mut report);
         }
     }
     Ok(report)

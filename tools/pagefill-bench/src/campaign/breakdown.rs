@@ -195,7 +195,7 @@ pub struct Breakdown<'a> {
 impl<'a> Breakdown<'a> {
     pub fn new(report: &'a Report, loss_numbers: &[usize]) -> Self {
         let (mut events, mut hosts) = (HashMap::<_, Vec<_>>::new(), HashMap::new());
-        for event in &report.server_events {
+        for event in (report.server_events.iter()).filter(|event| event.time_ms >= 0.0) {
             let key = (event.loss_number, &event.tenant);
             events.entry(key).or_default().push(event);
             hosts.insert(&event.server, event.host.as_str());

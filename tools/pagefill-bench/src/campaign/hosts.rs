@@ -226,7 +226,7 @@ impl Host<'_> {
         self.coordinator.wait_for_end().await?;
         let mut report = self.report.lock();
         report.machine_traces.sort_by_key(|trace| trace.loss_number);
-        for plan in group.plans.iter().filter(|_| arguments.log_requests) {
+        for plan in &group.plans {
             let events = read_events(self.log_directory, &plan.node_id, &report.machine_traces)?;
             report.server_events.extend(events);
         }

@@ -186,8 +186,9 @@ pub async fn run(
     timetable::assign_racks(&mut arguments.losses, arguments.racks, arguments.zones)?;
     let total_mb_per_s = options.total_mb_per_s;
     let mut options = configure_options(options, &arguments.load);
+    (options.serve_arguments).push(server_log::JSON_LOG_ARGUMENT.to_owned());
     if arguments.log_requests {
-        (options.serve_arguments).extend(server_log::LOG_ARGUMENTS.map(String::from));
+        (options.serve_arguments).push(server_log::REQUEST_LOG_ARGUMENT.to_owned());
     }
     let log_directory = (arguments.log_directory.clone()).unwrap_or(options.work_directory);
     std::fs::create_dir_all(&log_directory)?;
