@@ -1,7 +1,9 @@
-# Bug 469: a lost transaction's balance fails the check of transfers
+# Bug 469: the check of transfers refused a correct balance
 
-- **Status:** open. Seen in one of three full runs, and not reproduced yet. The test is unchanged.
+- **Status:** fixed, in the test. The product was right.
 - **Found by:** a model-run check, `BucketFailoverTest` of `tests/clients/test_transfers.py`, with seed 3288420715.
-- **Symptom:** a Django transfer that ended with `STREAM_EXPIRED` had generated the rowid 209, when 205 was the last one seen. Its balance was not that of the final history's state 208.
-- **Likely cause, by reading:** the checker takes a lost transaction's rowid for its position in the history. That rowid can depend on commits that are lost too, and is final only after `COMMIT`. It is a wrong answer if no state from 205 on has that balance, which the run did not print.
-- **Next step:** compare a lost transaction's balance with every state that it may have seen, and repeat the test.
+- **Symptom:** a transfer that ended with `STREAM_EXPIRED` had generated the rowid 209, and its balance was not that of the final history's state 208.
+- **Cause:** the checker took a lost transaction's rowid for its position in the history. That rowid counts pending commits, which the failover lost too, and the manual calls it final only after `COMMIT`.
+- **Evidence:** 23 more runs had two such transfers, with rowids 68 and 272. Both balances were those of durable states that were not stale: 64 and 65, and 267 to 270.
+- **Fix:** a transaction that did not commit may have seen one pending commit of each other program. Its balance must be that of a state in this range, and not stale. A committed one is checked as before.
+- **Test:** `test_checker_allows_a_lost_transaction_only_the_pending_commits`.

@@ -22,6 +22,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import replace
 from typing import Any
 
@@ -315,3 +316,21 @@ def test_checker_finds_a_planted_violation(
     transfer, read = replace(transfer, **transfer_changes), replace(read, **read_changes)
     with pytest.raises(AssertionError, match=expected_message):
         check_history([transfer], [read], applied_ids, balances)
+
+
+@pytest.mark.parametrize(
+    ("min_sequence", "source_balance", "is_valid"),
+    [(0, -15, True), (0, -10, True), (0, -5, False), (3, -10, False), (0, 1, False)],
+)
+def test_checker_allows_a_lost_transaction_only_the_pending_commits(
+    min_sequence: int, source_balance: int, is_valid: bool
+) -> None:
+    transfers = [
+        Transfer("first", index + 1, 0, 1, 5, index, -5 * index, index + 1, 1, "committed")
+        for index in range(3)
+    ]
+    transfers.append(
+        Transfer("second", 9, 0, 1, 5, min_sequence, source_balance, 4, 1, "STREAM_EXPIRED")
+    )
+    with nullcontext() if is_valid else pytest.raises(AssertionError, match="wrong balance:"):
+        check_history(transfers, [], [1, 2, 3], [-15, 15, *EMPTY_BALANCES[2:]])

@@ -64,6 +64,7 @@ def check_history(
     assert balances == states[-1], f"partial transaction: {balances}, expected {states[-1]}"
 
     applied = set(applied_ids)
+    program_count = len({transfer.program for transfer in transfers})
     for transfer in transfers:
         if transfer.outcome == "committed" or transfer.is_acknowledged_to_proxy:
             assert transfer.transfer_id in applied, f"lost: {transfer}"
@@ -74,8 +75,12 @@ def check_history(
         assert transfer.credited_row_count in (None, 1), f"wrong row count: {transfer}"
         if transfer.sequence is not None:
             assert transfer.min_sequence < transfer.sequence <= len(states), f"stale: {transfer}"
-            expected_balance = states[transfer.sequence - 1][transfer.source]
-            assert transfer.source_balance == expected_balance, f"wrong balance: {transfer}"
+            # The rowid of a transaction that did not commit may count one pending commit of each
+            # other program, which a failover then lost. Its balance is that of a durable state.
+            pending_count = 0 if transfer.transfer_id in applied else program_count - 1
+            first_index = max(transfer.min_sequence, transfer.sequence - 1 - pending_count)
+            expected = [state[transfer.source] for state in states[first_index : transfer.sequence]]
+            assert transfer.source_balance in expected, f"wrong balance: {transfer}, {expected=}"
 
     for read in reads:
         assert read.min_sequence <= read.sequence < len(states), f"stale: {read}"
