@@ -45,7 +45,8 @@ function normalizeSql(sql) {
   const unquoted = sql.replace(COMMENT_OR_QUOTE_PATTERN, (token) =>
     /^[-/]/.test(token) ? " " : ` ${token.slice(1, -1).replace(/\W/g, "_") || "_"} `,
   );
-  const tokens = unquoted.toLowerCase().match(/[\w$\P{ASCII}]+|\S/gu) ?? [];
+  // SQLite skips a byte order mark before a token.
+  const tokens = unquoted.toLowerCase().match(/(?!\uFEFF)[\w$\P{ASCII}]+|\S/gu) ?? [];
   const start = tokens.findIndex((token) => token !== ";");
   return tokens.slice(start, tokens.findLastIndex((token) => token !== ";") + 1).join(" ");
 }
