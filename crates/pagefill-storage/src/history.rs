@@ -18,7 +18,7 @@ pub trait OwnerLink: Sync {
     /// Returns the last end of the tenant's log that this server has recorded.
     fn find_known_end(&self, tenant: &TenantName) -> Option<KnownEnd>;
 
-    /// Records in `log` the ends that the restarted members of its head's group have seen.
+    /// Records in `log` the ends that the members of its head's group have seen.
     /// Returns whether one of them is after the head.
     fn record_member_ends<'a>(&'a self, log: &'a Log) -> BoxFuture<'a, bool>;
 }

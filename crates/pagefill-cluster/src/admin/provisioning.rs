@@ -12,7 +12,10 @@ use pagefill_storage::{
 };
 use tokio::time::timeout;
 
-use crate::{admin::tenants::TenantCommands, error::RequestError, message::Operation};
+use crate::{
+    admin::tenants::TenantCommands, error::RequestError, message::Operation,
+    replication::log_ends::MemberSelection,
+};
 
 /// After this, the caller sends its request through the bucket.
 const SHIP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,7 +37,7 @@ impl OwnerLink for TenantCommands {
             let ownership = log.lock_head().state.ownership.clone();
             (self
                 .replication
-                .record_member_ends(log, ownership.as_deref()))
+                .record_member_ends(log, ownership.as_deref(), MemberSelection::All))
             .await
         })
     }

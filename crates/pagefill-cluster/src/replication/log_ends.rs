@@ -188,14 +188,27 @@ impl LogEnds {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MemberSelection {
+    All,
+    /// For a takeover, which learns the other members' ends from their votes.
+    Restarted,
+}
+
 impl Replication {
-    /// Records in `log` the ends that the restarted members of `ownership` have seen, and returns
-    /// whether one of them is after the head.
-    pub async fn record_member_ends(&self, log: &Log, ownership: Option<&Ownership>) -> bool {
+    /// Records in `log` the ends that the `selection` of its head's group has seen, and returns whether
+    /// one of them is after the head.
+    pub async fn record_member_ends(
+        &self,
+        log: &Log,
+        ownership: Option<&Ownership>,
+        selection: MemberSelection,
+    ) -> bool {
         let (tenant, servers) = (&log.bucket.tenant, self.registry.get_members());
-        let is_restarted_member = |server: &&NodeIdentity| {
-            (ownership.iter().flat_map(|group| group.iter_members()))
-                .any(|member| member.id == server.id && member != *server)
+        let is_selected = |server: &&NodeIdentity| {
+            (ownership.iter().flat_map(|group| group.iter_members())).any(|member| {
+                member.id == server.id && (selection == MemberSelection::All || member != *server)
+            })
         };
         let request_end = |server| {
             let request = TenantRequest::ReadLogEnd.address(tenant);
@@ -203,7 +216,7 @@ impl Replication {
         };
         let position = log.get_position();
         let mut has_later_end = false;
-        for reply in join_all(servers.iter().filter(is_restarted_member).map(request_end)).await {
+        for reply in join_all(servers.iter().filter(is_selected).map(request_end)).await {
             if let Some(Reply::LogEnd(Some(end))) = reply
                 && end.position > position
             {
@@ -220,7 +233,13 @@ impl Replication {
         let mut result = replica.probe_log().await;
         if result.is_ok() {
             let ownership = replica.get_route().ownership;
-            if (self.record_member_ends(&replica.log, ownership.as_deref())).await {
+            if (self.record_member_ends(
+                &replica.log,
+                ownership.as_deref(),
+                MemberSelection::Restarted,
+            ))
+            .await
+            {
                 result = replica.probe_log().await;
             }
         }

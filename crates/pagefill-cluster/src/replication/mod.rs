@@ -6,7 +6,7 @@ mod commit_notice;
 pub(crate) mod follower_state;
 pub(crate) mod group;
 pub(crate) mod lease_renewal;
-mod log_ends;
+pub(crate) mod log_ends;
 mod opening;
 pub(crate) mod owner;
 mod probes;
