@@ -1,0 +1,56 @@
+"""After `cutover --undo` with the store of a rehearsal cluster, both the source and the tenant accept writes.
+
+While `import --follow` runs, the operator rehearses a recovery on a copy of the copy, as docs/disaster-recovery.md
+advises. The cutover then creates the tenant in the original cluster. The undo names the rehearsal's store by mistake.
+Expected: a refusal, as in bug 346. `--control` makes the copies before the follower starts.
+"""
+
+import sqlite3
+
+from harness import BugFound, Case, Cluster, run_case, wait_until
+from support.backup import COPY_BUCKET, run_copy, start_server_on_bucket
+from support.cluster import SMALL_SERVER_FLAGS
+from support.migration import open_database, run_cutover, start_import, start_litestream
+from support.processes import read_log
+from support.store import build_store_flags
+from support.tenant import try_statement
+
+CASES = [Case(bug=472, expected_failure="expected at most one side to accept writes")]
+
+
+def start_rehearsal(cluster: Cluster) -> None:
+    assert run_copy(cluster)[0].returncode == 0
+    assert run_copy(cluster, COPY_BUCKET, "rehearsal")[0].returncode == 0
+    start_server_on_bucket(cluster, "r1", "rehearsal", *SMALL_SERVER_FLAGS)
+
+
+def check_writers(cluster: Cluster, is_control: bool) -> str:
+    cluster.start_store("--no-fsync", "--worker-threads", 2)
+    server = cluster.start_server("s1", *SMALL_SERVER_FLAGS)
+    path, replica_path = cluster.directory / "app.db", cluster.directory / "replica"
+    source = open_database(path)
+    source.execute("CREATE TABLE t (value)")
+    start_litestream(cluster, {path: {"type": "file", "path": str(replica_path)}})
+    wait_until(lambda: any(replica_path.glob("ltx/*/*.ltx")), "the replica")
+    if is_control:
+        start_rehearsal(cluster)
+    follower = start_import(cluster, "follower", "app", replica_path, "--follow")
+    wait_until(lambda: "Following app" in read_log(cluster, "follower"), "the follower")
+    if not is_control:
+        start_rehearsal(cluster)
+    run_cutover(cluster, path)
+    assert follower.wait(60) == 0
+    undo = cluster.run_cli("cutover", "--undo", path, *build_store_flags("rehearsal"), check=False)
+    try:
+        open_database(path).execute("INSERT INTO t VALUES ('source')")
+        source_outcome = "ok"
+    except sqlite3.Error as error:
+        source_outcome = str(error)
+    tenant_outcome = try_statement(cluster, "INSERT INTO t VALUES ('tenant')", via=server) or "ok"
+    summary = f"undo status {undo.returncode}, write to the source: {source_outcome}, to the tenant: {tenant_outcome}"
+    if source_outcome == tenant_outcome == "ok":
+        raise BugFound(f"expected at most one side to accept writes: {summary}")
+    return summary
+
+
+run_case(check_writers)
