@@ -1,6 +1,11 @@
-# Bug 373: a miss ignores the deadline and `cancel`, and keeps the write lock
+# Bug 373: a miss ignored the deadline and `cancel`, and kept the write lock
 
-- **Status:** open. No fix has been tried.
+- **Status:** fixed.
 - **Found by:** a model-run check of missing pages.
 - **Case:** `tests/cases/overload/cancel_does_not_stop_drop_table.py`, `tests/cases/overload/slow_store_extends_statement_and_write_lock.py`.
-- **Cause:** only the progress callback checks them. A wait for a page does not, and `DROP TABLE` has no such callback.
+- **Symptom:** on a slow store, a statement with a timeout of 3 s kept the write lock for 27 s. A cancelled `DROP TABLE` first fetched its whole table.
+- **Cause:** only the progress callback checked them. A wait for a page did not, and `DROP TABLE`, `DELETE` without `WHERE` and `count(*)` read a whole tree in one instruction.
+- **Fix:** the file checks the statement's timeout, the request's deadline, its caller and `cancel` before each wait for a page, every 100 ms during it, and at every 512th read of a local page. A stop is a failed read, so the rules of `journal/connection-reuse.md` decide what the connection may still do.
+- **Test:** `crates/pagefill-sqlite/tests/run_ahead/stops.rs`.
+- **Cost:** one timer for each wait. A query that is stopped in a read, 1 s after its timeout, ends its transaction; one that the progress callback stops does not.
+- **Limits:** a new connection that waits for the pages of the schema has no statement yet, and waits up to the store's timeout. A `COMMIT` or a `VACUUM` obeys `cancel` and the request's deadline in a wait, but not the statement's timeout.

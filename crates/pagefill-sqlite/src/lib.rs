@@ -22,6 +22,7 @@ mod quota;
 mod round;
 mod run_ahead;
 mod sketch;
+mod stop_check;
 mod temporary_file;
 mod trace;
 mod transaction;

@@ -21,6 +21,7 @@ use crate::{
     dependency::Dependency,
     miss::MissResolver,
     quota::compute_size_limit,
+    stop_check::{READS_PER_STOP_CHECK, StopCheck, report_stop},
     temporary_file::{allow_large_files, forbid_large_files},
     transaction::{Transaction, require_transaction},
     vfs::{CHANGE_COUNTER_OFFSET, DatabaseFile, invalidate_page_cache},
@@ -57,7 +58,7 @@ pub(crate) struct LiveFile {
     pub handle: Weak<Mutex<Self>>,
     /// Whether the session's running statement has resisted a timeout.
     pub find_overdue_cause: Box<dyn Fn() -> Option<OverdueCause> + Send>,
-    volume: Arc<Volume>,
+    pub volume: Arc<Volume>,
     /// SQLite's caches are valid in this generation of the volume only.
     pub generation: u64,
     max_transaction_bytes: u64,
@@ -70,6 +71,8 @@ pub(crate) struct LiveFile {
     pub has_only_deletes: Arc<AtomicBool>,
     /// Kept by the session: whether the transaction may have changed the planner's statistics.
     pub has_statistics_write: Arc<AtomicBool>,
+    /// How many pages the request has read from its snapshots.
+    read_count: u64,
     hot_pages: Vec<PageNumber>,
     /// Oldest first. They outlive a transaction, as SQLite's cache does.
     recent_interior_pages: Vec<PageNumber>,
@@ -135,6 +138,7 @@ impl LiveFile {
             is_writing: false,
             has_only_deletes: Arc::default(),
             has_statistics_write: Arc::default(),
+            read_count: 0,
             hot_pages: Vec::new(),
             recent_interior_pages: Vec::new(),
             misses,
@@ -161,6 +165,7 @@ impl LiveFile {
     }
 
     pub fn start_request(&mut self) {
+        self.read_count = 0;
         forbid_large_files();
         self.update_temporary_space();
         self.take_failure();
@@ -270,9 +275,10 @@ impl LiveFile {
         let error = self.last_error.take()?;
         let has_failed_read = std::mem::take(&mut self.has_failed_read);
         let create_failure = match error {
-            FileError::Overdue | FileError::TemporaryFileStalled | FileError::Cancelled => {
-                FileFailure::Overdue
-            }
+            FileError::Overdue
+            | FileError::ReadOverdue
+            | FileError::TemporaryFileStalled
+            | FileError::Cancelled => FileFailure::Overdue,
             _ if has_failed_read => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
             FileError::LockTimeout(_) => FileFailure::LockTimeout,
@@ -328,14 +334,6 @@ impl LiveFile {
     fn update_temporary_space(&self) {
         if self.is_writing {
             allow_large_files(&self.volume, self.get_length());
-        }
-    }
-
-    /// Returns the error of a request that its pacer has stopped.
-    fn report_stop(&self) -> FileError {
-        match (self.pacer.as_ref()).is_some_and(|pacer| pacer.is_cancelled()) {
-            true => FileError::Cancelled,
-            false => FileError::Aborted,
         }
     }
 
@@ -510,6 +508,14 @@ impl DatabaseFile for LiveFile {
             if let Some(pacer) = self.pacer.as_ref().filter(|_| self.is_writing) {
                 pacer.count_page(PageAccess::Read);
             }
+            let stop = StopCheck {
+                pacer: self.pacer.as_deref(),
+                find_overdue_cause: &self.find_overdue_cause,
+            };
+            self.read_count += 1;
+            if self.read_count.is_multiple_of(READS_PER_STOP_CHECK) {
+                stop.check_statement()?;
+            }
             self.misses.observe_read(page_number);
             let txid = loop {
                 match snapshot.read_page(page_number, page)? {
@@ -527,7 +533,7 @@ impl DatabaseFile for LiveFile {
                             _ => {}
                         }
                         prepare_to_block(&self.pacer)?;
-                        self.misses.fetch_page(page_number)?
+                        self.misses.fetch_page(page_number, stop)?
                     }
                 }
             };
@@ -567,7 +573,7 @@ impl DatabaseFile for LiveFile {
             pacer.count_page(PageAccess::Write);
             // A rollback, and the last step of a VACUUM, have no progress callback.
             if pages.has_spilled() && !pacer.pace() {
-                return Err(self.report_stop());
+                return Err(report_stop(self.pacer.as_deref()));
             }
         }
         if !self.memory.try_reserve(pages) {
@@ -628,7 +634,7 @@ impl DatabaseFile for LiveFile {
                 .as_ref()
                 .is_some_and(|pacer| !pacer.begin_commit())
         {
-            return Err(self.report_stop());
+            return Err(report_stop(self.pacer.as_deref()));
         }
         self.publish_snapshot(snapshot.clone());
         snapshot

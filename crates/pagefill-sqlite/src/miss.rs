@@ -11,12 +11,13 @@ use std::{
 
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
 use pagefill_sql::Intent;
-use pagefill_storage::block_on;
 use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
 
 use crate::{
+    FileError,
     auto_vacuum::fetch_moved_pages,
     run_ahead::{RunAhead, Workload},
+    stop_check::StopCheck,
     trace::{Budget, PredictedMisses},
 };
 
@@ -96,23 +97,27 @@ impl MissResolver {
     }
 
     /// Blocks until the page is readable. After a failed fetch, the request's later misses fail at once.
-    pub fn fetch_page(&mut self, page_number: PageNumber) -> Result<(), VolumeError> {
+    pub fn fetch_page(
+        &mut self,
+        page_number: PageNumber,
+        stop: StopCheck<'_>,
+    ) -> Result<(), FileError> {
         self.failure.clone().map_or(Ok(()), Err)?;
         let started_at = Instant::now();
         let mut run_ahead_time = Duration::ZERO;
         let mut result = Ok(());
-        if !block_on(self.wait_for_scans(page_number)) {
+        if !stop.block_on(self.wait_for_scans(page_number))? {
             let run_ahead_started_at = Instant::now();
             let misses = self.find_misses(page_number);
             run_ahead_time = run_ahead_started_at.elapsed();
-            result = block_on(self.fetch(page_number, misses));
+            result = stop.block_on(self.fetch(page_number, misses))?;
         }
         self.statistics.wait_count += 1;
         self.statistics.run_ahead_time += run_ahead_time;
         self.statistics.wait_time += started_at.elapsed() - run_ahead_time;
         self.failure =
             (result.clone().err()).filter(|error| matches!(error, VolumeError::Fetch { .. }));
-        result
+        Ok(result?)
     }
 
     async fn wait_for_scans(&mut self, page_number: PageNumber) -> bool {

@@ -40,6 +40,8 @@ pub enum FileError {
     LockTimeout(Duration),
     #[error("the statement has run past statement-timeout, and has lost the write lock")]
     Overdue,
+    #[error("the statement has been reading pages past statement-timeout or schema-change-timeout")]
+    ReadOverdue,
     #[error("the statement has waited for a stalled file in TMPDIR, and has lost the write lock")]
     TemporaryFileStalled,
     #[error("this server does not own the tenant")]

@@ -12,7 +12,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.cluster import import_database
 from support.cold_tenant import SLOW_FILL_FLAGS, build_series
 
-CASES = [Case(bug=373, expected_failure="expected the write lock within")]
+CASES = [Case(bug=373)]
 RESOURCES = Resources(seconds=70)
 
 ROW_COUNT = 20_000  # one row on each page

@@ -6,6 +6,7 @@ mod gated_store;
 mod limits;
 mod prediction;
 mod sketches;
+mod stops;
 mod writers;
 
 use std::{path::Path, sync::Arc};
