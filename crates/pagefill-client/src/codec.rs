@@ -9,6 +9,7 @@ use bytes::Bytes;
 use hyper::header::RETRY_AFTER;
 use hyper::{Response, StatusCode};
 use pagefill_hrana::keys::{KEY_REFUSED_HEADER, RESTART_BATON_HEADER, TIME_HEADER};
+use pagefill_hrana::route::SUSPECT_ALIVE_CODE;
 use pagefill_hrana::{Col, DescribeParam, Error as WireError, RETRY_AFTER_HEADER, Value};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -22,7 +23,7 @@ const MAX_QUOTED_BODY_BYTES: usize = 200;
 /// request. It can send any other, such as 403, 408 or 429, after it has.
 const EARLY_REFUSAL_STATUSES: [u16; 10] = [401, 404, 405, 407, 411, 413, 414, 415, 421, 431];
 /// The other client errors of a server. A gateway's error can have the same fields.
-const SERVER_REFUSALS: [(u16, &str); 11] = [
+const SERVER_REFUSALS: [(u16, &str); 12] = [
     (400, "INVALID_REQUEST"),
     (400, "STREAM_EXPIRED"),
     (400, "TRANSACTION_ABORTED"),
@@ -32,6 +33,7 @@ const SERVER_REFUSALS: [(u16, &str); 11] = [
     (403, "FORBIDDEN"),
     (408, "REQUEST_TIMEOUT"),
     (409, "NOT_APPLIED"),
+    (409, SUSPECT_ALIVE_CODE),
     (422, "IDEMPOTENCY_KEY_REUSED"),
     (429, "OVERLOADED"),
 ];

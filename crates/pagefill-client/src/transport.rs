@@ -73,6 +73,11 @@ impl IdleSocket {
     fn is_expired(&self) -> bool {
         self.released_at.elapsed() > IDLE_TIMEOUT
     }
+
+    fn matches(&self, origin: &Arc<Origin>, cluster_id: Option<u64>) -> bool {
+        Arc::ptr_eq(&self.origin, origin)
+            && (cluster_id.is_none() || self.connection.cluster_id == cluster_id)
+    }
 }
 
 #[derive(Default)]
@@ -96,10 +101,7 @@ impl Transport {
         origin: &Arc<Origin>,
         cluster_id: Option<u64>,
     ) -> Option<Connection> {
-        let is_match = |idle: &IdleSocket| {
-            Arc::ptr_eq(&idle.origin, origin)
-                && (cluster_id.is_none() || idle.connection.cluster_id == cluster_id)
-        };
+        let is_match = |idle: &IdleSocket| idle.matches(origin, cluster_id);
         loop {
             let mut sockets = self.idle_sockets.lock().unwrap();
             let index = sockets.iter().rposition(is_match)?;
@@ -109,6 +111,12 @@ impl Transport {
                 return Some(idle.connection);
             }
         }
+    }
+
+    pub fn has_idle_socket(&self, origin: &Arc<Origin>) -> bool {
+        let sockets = self.idle_sockets.lock().unwrap();
+        (sockets.iter().rfind(|idle| idle.matches(origin, None)))
+            .is_some_and(|idle| !idle.is_expired())
     }
 
     pub fn release_socket(&self, origin: &Arc<Origin>, connection: Connection) {

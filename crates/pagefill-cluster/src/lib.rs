@@ -54,7 +54,7 @@ pub use message::{
     },
     workload::{MAX_INLINE_PARSE_BYTES, ParsedPipeline, run_parser},
 };
-pub use node::Node;
+pub use node::{Node, suspicion::Suspicion};
 pub use options::{Mechanism, NodeOptions, resolve_address};
 pub use pagefill_protocol::keys::CopyKind;
 pub use placement::Liveness;

@@ -10,6 +10,12 @@ pub const NO_ROUTE: &str = "none";
 pub const CLUSTER_HEADER: &str = "x-pagefill-cluster";
 /// In the response to `GET /ping?peer=ID`, `true` if that member has answered the server's own ping.
 pub const PEER_ALIVE_HEADER: &str = "x-pagefill-peer-alive";
+/// In a pipeline request, the hexadecimal [`RouteMember::id`] of a member that has left the client's ping unanswered.
+pub const SUSPECT_HEADER: &str = "x-pagefill-suspect";
+/// Beside [`SUSPECT_HEADER`], says that the suspect has a copy of the request.
+pub const HEDGE_HEADER: &str = "x-pagefill-hedge";
+/// The code of status 409, with which a server refuses such a hedge if the suspect answers its own ping.
+pub const SUSPECT_ALIVE_CODE: &str = "SUSPECT_ALIVE";
 
 /// Identifies a route. Its text is the three fields in hexadecimal, separated by periods.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

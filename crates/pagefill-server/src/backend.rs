@@ -5,6 +5,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pagefill_cluster::{
     Baton, ClientRoutes, ErrorKind, Grant, IdempotencyKey, Node, ParsedPipeline, RequestError,
+    Suspicion,
 };
 use pagefill_format::{KeyOrigin, TenantName};
 
@@ -18,6 +19,27 @@ pub trait Backend: Send + Sync {
         pipeline: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError>;
+
+    /// Like `execute`. Returns `None` for a hedge whose suspect is alive.
+    async fn execute_on_suspicion(
+        &self,
+        tenant: &TenantName,
+        pipeline: &ParsedPipeline,
+        grant: Grant,
+        _suspicion: Suspicion,
+    ) -> Result<Option<Bytes>, RequestError> {
+        self.execute(tenant, pipeline, grant).await.map(Some)
+    }
+
+    /// Returns whether the member `member_id` is alive, and meanwhile may fetch the pages of `pipeline`.
+    async fn probe_with_prefetch(
+        &self,
+        _tenant: &TenantName,
+        _pipeline: &ParsedPipeline,
+        _member_id: u64,
+    ) -> bool {
+        true
+    }
 
     /// Returns what a client may state as the origin of an idempotency key that it creates now.
     fn get_key_origin(&self, _tenant: &TenantName) -> Option<KeyOrigin> {
@@ -65,6 +87,25 @@ impl Backend for Node {
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
         self.execute_parsed(tenant, pipeline, grant).await
+    }
+
+    async fn execute_on_suspicion(
+        &self,
+        tenant: &TenantName,
+        pipeline: &ParsedPipeline,
+        grant: Grant,
+        suspicion: Suspicion,
+    ) -> Result<Option<Bytes>, RequestError> {
+        Node::execute_on_suspicion(self, tenant, pipeline, grant, suspicion).await
+    }
+
+    async fn probe_with_prefetch(
+        &self,
+        tenant: &TenantName,
+        pipeline: &ParsedPipeline,
+        member_id: u64,
+    ) -> bool {
+        Node::probe_with_prefetch(self, tenant, pipeline, member_id).await
     }
 
     fn get_key_origin(&self, tenant: &TenantName) -> Option<KeyOrigin> {

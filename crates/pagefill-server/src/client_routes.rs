@@ -3,9 +3,12 @@
 use axum::extract::{RawQuery, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::Response;
-use pagefill_cluster::ClientRoutes;
+use pagefill_cluster::{ClientRoutes, Suspicion};
 use pagefill_format::TenantName;
-use pagefill_hrana::route::{CLUSTER_HEADER, PEER_ALIVE_HEADER, ROUTE_HEADER, RouteTag};
+use pagefill_hrana::route::{
+    CLUSTER_HEADER, HEDGE_HEADER, PEER_ALIVE_HEADER, ROUTE_HEADER, RouteTag, SUSPECT_ALIVE_CODE,
+    SUSPECT_HEADER,
+};
 
 use crate::{ApiError, AppState};
 
@@ -52,6 +55,25 @@ impl<'a> RouteQuery<'a> {
     }
 }
 
+/// A suspicion affects only speed, so an invalid one is ignored.
+pub(crate) fn parse_suspicion(headers: &HeaderMap) -> Option<Suspicion> {
+    Some(Suspicion {
+        member_id: u64::from_str_radix(headers.get(SUSPECT_HEADER)?.to_str().ok()?, 16).ok()?,
+        is_hedge: headers.contains_key(HEDGE_HEADER),
+    })
+}
+
+pub(crate) fn report_live_suspect() -> ApiError {
+    let message =
+        format!("the member in {SUSPECT_HEADER} is alive, so the hedge was not sent to it");
+    ApiError::new(StatusCode::CONFLICT, SUSPECT_ALIVE_CODE, message)
+}
+
+pub(crate) fn add_liveness_header(headers: &mut HeaderMap, is_alive: bool) {
+    let value = HeaderValue::from_static(if is_alive { "true" } else { "false" });
+    headers.insert(PEER_ALIVE_HEADER, value);
+}
+
 /// Needs no token, so that a client can identify a server before it sends one. A member's id is
 /// random, and known only from a route.
 pub(crate) async fn serve_ping(
@@ -68,12 +90,7 @@ pub(crate) async fn answer_ping(state: &AppState, query: Option<&str>) -> Header
         headers.insert(CLUSTER_HEADER, cluster_id.expect("it is ASCII"));
         let parse_id = |query: &str| u64::from_str_radix(query.strip_prefix("peer=")?, 16).ok();
         if let Some(id) = query.and_then(parse_id) {
-            let is_alive = if routes.probe_member(id).await {
-                "true"
-            } else {
-                "false"
-            };
-            headers.insert(PEER_ALIVE_HEADER, HeaderValue::from_static(is_alive));
+            add_liveness_header(&mut headers, routes.probe_member(id).await);
         }
     }
     headers

@@ -6,6 +6,8 @@
 //!   then has no second copy, unless the baton is valid for only one.
 //! - An error says that the request has not run only if that holds for every copy.
 //! - Earlier copies stay open. Closing one would cancel it, and could lose its stream.
+//! - Before a server's failure is confirmed, only a request without a key that cannot commit gets a
+//!   second copy. The failure of that early hedge decides nothing.
 //! - An unknown outcome is reported only once any read settles it. A proxy leaves that to the driver
 //!   whose request it forwards.
 
@@ -18,12 +20,14 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http_body_util::Full;
+use hyper::header::HeaderValue;
+use pagefill_hrana::route::{HEDGE_HEADER, SUSPECT_HEADER};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::exchange::Connected;
 use super::key::{Attempt, Key, KeySource};
-use super::server::Server;
+use super::server::{Server, Verdict};
 use super::settlement::RequestInDoubt;
 use super::tenant::Target;
 use super::watchdog::Watchdog;
@@ -42,7 +46,11 @@ const MIN_ROUND_DELAY: Duration = Duration::from_millis(10);
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(500);
 /// This long after a copy's deadline, it has passed on every server's reading of the store's clock.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
+/// A larger request goes to no other server on a mere suspicion.
+const MAX_EARLY_BODY_BYTES: usize = 64 << 10;
 
+/// A socket for the next copy, and whether that is an early hedge.
+type NextSocket<'a> = BoxFuture<'a, Result<(Connected, bool), Option<Error>>>;
 type Renewal<'a> = BoxFuture<'a, Result<(), Failure>>;
 
 /// When to send the next copy.
@@ -50,6 +58,8 @@ enum Trigger {
     Delay(Duration),
     /// The failure of a server, which counts only after a delay.
     FailureOf(Arc<Server>, Duration),
+    /// The suspicion of the first copy's server, which starts an early hedge or a prefetch.
+    SuspicionOf(Arc<Server>),
     Never,
 }
 
@@ -58,6 +68,7 @@ enum Trigger {
 struct SentCopy {
     attempt: Attempt,
     failure_count: u32,
+    is_early: bool,
 }
 
 enum Step {
@@ -65,6 +76,13 @@ enum Step {
     Send(Trigger),
     /// The latest copy is still open, and its trigger stays.
     Continue,
+}
+
+/// Asks the receiver of `copy` not to forward it to a live suspect. Returns false if `copy` names no suspect.
+fn mark_as_hedge(copy: &mut hyper::Request<Full<Bytes>>) -> bool {
+    let headers = copy.headers_mut();
+    headers.insert(HEDGE_HEADER, HeaderValue::from_static("true"));
+    headers.contains_key(SUSPECT_HEADER)
 }
 
 pub(super) struct Delivery<'a> {
@@ -82,6 +100,10 @@ pub(super) struct Delivery<'a> {
     open_servers: Vec<Arc<Server>>,
     /// The servers that have got a copy in this round.
     tried_servers: Vec<Arc<Server>>,
+    /// The last failure that was passed over because a later copy was open.
+    superseded_failure: Option<Box<(Failure, Arc<Server>, SentCopy)>>,
+    /// How long a healthy server is likely to take.
+    expected_duration: Duration,
     round_count: u32,
     failure_count: u32,
     remedy_count: u32,
@@ -101,6 +123,10 @@ impl<'a> Delivery<'a> {
         safety: Safety,
         deadline: Instant,
     ) -> Self {
+        let expected_duration = match safety.may_commit {
+            true => (router.tenant.lock_state().commit_duration).unwrap_or(Duration::MAX),
+            false => Duration::ZERO,
+        };
         Self {
             router,
             request,
@@ -113,6 +139,8 @@ impl<'a> Delivery<'a> {
             may_have_run: false,
             open_servers: Vec::new(),
             tried_servers: Vec::new(),
+            superseded_failure: None,
+            expected_duration,
             round_count: 0,
             failure_count: 0,
             remedy_count: 0,
@@ -171,11 +199,15 @@ impl<'a> Delivery<'a> {
     }
 
     pub async fn send_until_deadline(&mut self) -> Result<Reply, Failure> {
+        let commit_started_at = self.safety.may_commit.then(Instant::now);
         let result = timeout_at(self.deadline, self.send_copies()).await;
         let mut failure = match result {
             Ok(Ok(reply)) => {
                 self.runtime = None;
                 self.router.servers.record_success();
+                if let Some(time) = commit_started_at {
+                    self.router.tenant.lock_state().commit_duration = Some(time.elapsed());
+                }
                 return Ok(reply);
             }
             Ok(Err(failure)) => failure,
@@ -286,7 +318,7 @@ impl<'a> Delivery<'a> {
         let idle_socket = (router.select_target(&[]))
             .and_then(|target| Some((target.server.take_idle_socket(target.cluster_id)?, target)));
         let mut next_socket = match idle_socket {
-            Some((socket, target)) => std::future::ready(Ok((target, socket))).boxed(),
+            Some((socket, target)) => std::future::ready(Ok(((target, socket), false))).boxed(),
             None => self.prepare_copy(Trigger::Delay(Duration::ZERO)),
         };
         loop {
@@ -294,14 +326,19 @@ impl<'a> Delivery<'a> {
                 biased;
                 Some((result, server, sent)) = copies.next() => self.handle_result(result, &server, sent),
                 connected = &mut next_socket => match connected {
-                    Ok(connected) => {
+                    Ok((connected, is_early)) => {
                         let (server, attempt) = (connected.0.server.clone(), self.next_attempt);
-                        let http_request = self.build_copy(&connected.0);
-                        let response = router.exchange(connected, http_request, request);
-                        let step = self.record_copy(&server);
-                        let sent = SentCopy { attempt, failure_count: self.failure_count };
-                        copies.push(response.map(move |result| (result, server, sent)));
-                        step
+                        let mut http_request = self.build_copy(&connected.0);
+                        if is_early && !mark_as_hedge(&mut http_request) {
+                            server.release_socket(connected.1);
+                            self.wait_for_open_copy()
+                        } else {
+                            let response = router.exchange(connected, http_request, request);
+                            let step = self.record_copy(&server);
+                            let sent = SentCopy { attempt, failure_count: self.failure_count, is_early };
+                            copies.push(response.map(move |result| (result, server, sent)));
+                            step
+                        }
                     }
                     Err(error) => self.end_round(error),
                 },
@@ -350,22 +387,56 @@ impl<'a> Delivery<'a> {
         Step::Continue
     }
 
-    fn prepare_copy(&self, trigger: Trigger) -> BoxFuture<'a, Result<Connected, Option<Error>>> {
+    fn prepare_copy(&self, trigger: Trigger) -> NextSocket<'a> {
         let (router, excluded) = (self.router, self.tried_servers.clone());
+        let expected_duration = self.expected_duration;
+        let prefetch = (matches!(trigger, Trigger::SuspicionOf(_))
+            && (self.safety.may_commit || self.safety.is_in_transaction || self.key.is_some()))
+        .then(|| (self.request, self.body.clone()));
         Box::pin(async move {
-            match trigger {
+            let wait_for_failure =
+                |server| router.wait_for_silence(server, Verdict::Failed, Duration::ZERO);
+            let mut is_early = false;
+            match &trigger {
                 Trigger::Delay(Duration::ZERO) => {}
-                Trigger::Delay(delay) => sleep(delay).await,
+                Trigger::Delay(delay) => sleep(*delay).await,
                 Trigger::FailureOf(server, delay) => {
                     if !delay.is_zero() {
-                        sleep(delay).await;
+                        sleep(*delay).await;
                     }
-                    router.wait_for_failure(&server).await
+                    wait_for_failure(server).await;
+                }
+                Trigger::SuspicionOf(server) => {
+                    let verdict =
+                        router.wait_for_silence(server, Verdict::Suspected, expected_duration);
+                    match (verdict.await, prefetch) {
+                        (Verdict::Failed, _) => {}
+                        _ if !router.is_owner(server) => _ = wait_for_failure(server).await,
+                        (_, None) => is_early = true,
+                        (_, Some((request, body))) => tokio::select! {
+                            biased;
+                            true = Box::pin(router.request_prefetch(server, request.clone(), body)) => {}
+                            _ = Box::pin(wait_for_failure(server)) => {}
+                        },
+                    }
                 }
                 Trigger::Never => pending().await,
             }
-            Box::pin(router.connect(excluded)).await
+            let connected = Box::pin(router.connect(excluded, expected_duration)).await?;
+            Ok((connected, is_early))
         })
+    }
+
+    /// Continues with the copy that was open before an early hedge.
+    fn wait_for_open_copy(&mut self) -> Step {
+        match (self.open_servers.last(), self.superseded_failure.take()) {
+            (Some(server), _) => Step::Send(Trigger::FailureOf(server.clone(), Duration::ZERO)),
+            (None, Some(superseded)) => {
+                let (failure, server, sent) = *superseded;
+                self.handle_result(Err(failure), &server, sent)
+            }
+            (None, None) => Step::Send(Trigger::Delay(Duration::ZERO)),
+        }
     }
 
     fn record_copy(&mut self, server: &Arc<Server>) -> Step {
@@ -379,8 +450,12 @@ impl<'a> Delivery<'a> {
         // Two copies of a cursor that has committed would compete for its rows.
         let may_hedge = !self.safety.may_commit
             || (self.key.is_some() && self.request.kind == RequestKind::Pipeline);
+        let may_start_early = self.open_servers.len() == 1
+            && self.request.kind == RequestKind::Pipeline
+            && self.body.len() <= MAX_EARLY_BODY_BYTES;
         Step::Send(
             match may_hedge && self.open_servers.len() < MAX_OPEN_COPY_COUNT {
+                true if may_start_early => Trigger::SuspicionOf(server.clone()),
                 true => Trigger::FailureOf(server.clone(), Duration::ZERO),
                 false => Trigger::Never,
             },
@@ -440,12 +515,22 @@ impl<'a> Delivery<'a> {
             Err(failure) => failure,
         };
         self.may_have_run |= failure.may_have_run;
+        if sent.is_early && is_latest {
+            self.tried_servers.pop();
+            return self.wait_for_open_copy();
+        }
         if self.key.is_some() && failure.excludes_commit() {
             self.may_have_run = false;
             self.open_servers.clear();
             return Step::Finish(Err(failure));
         }
         if !is_latest && !self.open_servers.is_empty() {
+            // An early hedge may have been refused, which says nothing about the request.
+            let sent = SentCopy {
+                is_early: false,
+                ..sent
+            };
+            self.superseded_failure = Some((failure, server.clone(), sent).into());
             return Step::Continue;
         }
         self.renew_unused_key();

@@ -2,6 +2,7 @@
 
 use std::error::Error as _;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -9,13 +10,13 @@ use futures_util::stream::FuturesUnordered;
 use http_body_util::Full;
 use hyper::Method;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, HeaderValue};
-use pagefill_hrana::route::ROUTE_HEADER;
+use pagefill_hrana::route::{ROUTE_HEADER, SUSPECT_HEADER};
 use pagefill_hrana::{CLIENT_HEADER, TIMEOUT_HEADER};
 use tokio::time::Instant;
 
 use super::Router;
 use super::key::parse_position;
-use super::server::Server;
+use super::server::{Server, Verdict};
 use super::tenant::Target;
 use crate::Error;
 use crate::codec::{Failure, Reply, decode_response};
@@ -46,10 +47,11 @@ async fn connect_target(target: Target) -> Result<Connected, Error> {
 
 impl Router {
     /// Connects to the best target that is not in `excluded`, and also to the next whenever the latest
-    /// has failed. The first socket wins. The error is `None` if there was no target.
+    /// is suspected. The first socket wins. The error is `None` if there was no target.
     pub(super) async fn connect(
         &self,
         mut excluded: Vec<Arc<Server>>,
+        expected_duration: Duration,
     ) -> Result<Connected, Option<Error>> {
         let (mut connects, mut last_error) = (FuturesUnordered::new(), None);
         loop {
@@ -58,9 +60,11 @@ impl Router {
             let server = target.as_ref().map(|target| target.server.clone());
             connects.extend(target.map(connect_target));
             excluded.extend(server.clone());
-            let wait_for_failure = async {
+            let wait_for_suspicion = async {
                 match &server {
-                    Some(server) => self.wait_for_failure(server).await,
+                    Some(server) => {
+                        (self.wait_for_silence(server, Verdict::Suspected, expected_duration)).await
+                    }
                     None => std::future::pending().await,
                 }
             };
@@ -72,14 +76,14 @@ impl Router {
                     None if last_error.is_some() && self.wait_for_discovery().await => {}
                     None => return Err(last_error),
                 },
-                () = wait_for_failure => {}
+                _ = wait_for_suspicion => {}
             }
         }
     }
 
     pub(super) fn build_http_request(
         &self,
-        Target { endpoint, .. }: &Target,
+        target @ Target { endpoint, .. }: &Target,
         (request, body): (&Request, Bytes),
         has_key: bool,
         deadline: Instant,
@@ -108,6 +112,10 @@ impl Router {
         headers.insert(ROUTE_HEADER, self.tenant.get_route_header());
         // Rounded up, so that the server does not give up before the client.
         headers.insert(TIMEOUT_HEADER, (timeout.as_millis() as u64 + 1).into());
+        if let Some(id) = self.find_suspect_id(target) {
+            let id = HeaderValue::try_from(format!("{id:x}")).expect("it is ASCII");
+            headers.insert(SUSPECT_HEADER, id);
+        }
         if let Some(name) = &self.config.client_name {
             headers.insert(CLIENT_HEADER, name.clone());
         }

@@ -5,6 +5,7 @@ mod delivery;
 mod exchange;
 mod heartbeat;
 mod key;
+mod prefetch;
 mod server;
 mod settlement;
 mod tenant;

@@ -1,12 +1,12 @@
 //! What a client knows about one server, for all of its tenants.
 //!
-//! A server is pinged only while a request waits for it and no other response arrives. It counts as
-//! failed once that ping is late and another member confirms the silence, so a slow statement or a
-//! busy server causes no second copy of a request. A wrong conclusion costs only time.
+//! A server is pinged only while a request waits for it and no other response arrives. It is suspected
+//! once that ping is late, and counts as failed once another member confirms the silence. So a slow
+//! statement or a busy server gets no second copy of a request. A wrong conclusion costs only time.
 
 use std::io;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use hyper::header::HOST;
 use hyper::{HeaderMap, Request, Response};
 use pagefill_hrana::route::PEER_ALIVE_HEADER;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::config::Origin;
 use crate::transport::{Connection, Transport, parse_cluster_id};
@@ -32,6 +32,10 @@ const BUSY_INTERVAL_FACTOR: u32 = 8;
 const MAX_BUSY_DELAY: Duration = Duration::from_millis(125);
 /// A server's delay is forgotten this long after its last answer to a ping.
 const BUSY_DELAY_VALIDITY: Duration = Duration::from_secs(3);
+/// After a late ping has been answered, the server is not suspected for this long. It can still fail.
+const FALSE_SUSPICION_BACKOFF: Duration = Duration::from_secs(1);
+/// The questions about a suspect wait this long, so that a request's copy gets the standby's idle socket.
+const QUESTION_DELAY: Duration = Duration::from_millis(1);
 /// The further wait for a late ping if no member can be asked.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_millis(25);
 /// The further wait for a late ping while members reach the server, which this client may not.
@@ -49,6 +53,15 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// The time between the pings of a member that has failed, or that has never been reached.
 const RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What the ping in flight has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Verdict {
+    Pending,
+    Suspected,
+    Failed,
+    Alive,
+}
 
 /// The members that can be asked about a server, and its id.
 pub(super) struct Observers {
@@ -68,12 +81,12 @@ impl Observers {
                 .ok()?
         };
         let headers = tokio::spawn(question).await.ok().flatten();
-        headers.is_some_and(|headers| {
-            headers
-                .get(PEER_ALIVE_HEADER)
-                .is_some_and(|value| value == "false")
-        })
+        headers.as_ref().is_some_and(reports_silent_peer)
     }
+}
+
+pub(super) fn reports_silent_peer(headers: &HeaderMap) -> bool {
+    (headers.get(PEER_ALIVE_HEADER)).is_some_and(|value| value == "false")
 }
 
 #[derive(Default)]
@@ -92,8 +105,11 @@ struct Health {
     /// When the last question about the server's isolation was sent, and when it ended.
     isolation_check: Option<(Instant, Option<Instant>)>,
     isolation_report_count: u32,
-    /// Whether the server is alive, once the ping in flight has shown it.
-    ping_verdict: Option<watch::Receiver<Option<bool>>>,
+    ping_verdict: Option<watch::Receiver<Verdict>>,
+    /// When a late ping that had observers was last answered.
+    false_suspicion_at: Option<Instant>,
+    /// When a spare connection was last begun, and a channel that closes once that attempt has ended.
+    spare_connection: Option<(Instant, watch::Receiver<()>)>,
 }
 
 impl Health {
@@ -164,13 +180,49 @@ impl Server {
         self.transport.take_idle_socket(&self.origin, cluster_id)
     }
 
+    pub fn release_socket(&self, connection: Connection) {
+        self.transport.release_socket(&self.origin, connection);
+    }
+
     /// With `cluster_id`, returns only a connection that has shown that cluster.
     pub async fn connect(&self, cluster_id: Option<u64>) -> io::Result<Connection> {
         if let Some(connection) = self.take_idle_socket(cluster_id) {
             return Ok(connection);
         }
-        let result = Box::pin(self.open_connection(cluster_id)).await;
-        result.inspect_err(|_| self.record_failure())
+        let spare = (self.lock_health().spare_connection.as_ref())
+            .and_then(|(_, end)| end.has_changed().is_ok().then(|| end.clone()));
+        let take_spare = async {
+            _ = spare?.changed().await;
+            self.take_idle_socket(cluster_id)
+        };
+        tokio::select! {
+            biased;
+            Some(connection) = take_spare => Ok(connection),
+            result = Box::pin(self.open_connection(cluster_id)) => {
+                result.inspect_err(|_| self.record_failure())
+            }
+        }
+    }
+
+    /// Opens an idle connection that has shown its cluster, unless there is one or that was tried recently.
+    fn start_spare_connection(self: &Arc<Self>) {
+        let mut health = self.lock_health();
+        if (health.spare_connection.as_ref())
+            .is_some_and(|(time, _)| time.elapsed() < DISCOVERY_INTERVAL)
+            || self.transport.has_idle_socket(&self.origin)
+        {
+            return;
+        }
+        let (server, cluster_id, (sender, end)) =
+            (self.clone(), health.cluster_id, watch::channel(()));
+        health.spare_connection = Some((Instant::now(), end));
+        tokio::spawn(async move {
+            let open = timeout(PING_TIMEOUT, server.open_connection(cluster_id));
+            if let Ok(Ok(connection)) = open.await {
+                server.release_socket(connection);
+            }
+            drop(sender);
+        });
     }
 
     /// The address may have passed to another program since an earlier connection was verified.
@@ -197,16 +249,21 @@ impl Server {
         connection: Connection,
         request: Request<Full<Bytes>>,
     ) -> hyper::Result<Response<Bytes>> {
+        let sent_at = Instant::now();
         let result = (connection.send_request(request).await).map(|(response, connection)| {
             if let Some(connection) = connection {
-                self.transport.release_socket(&self.origin, connection);
+                self.release_socket(connection);
             }
             response
         });
         match &result {
             Ok(response) if !response.status().is_server_error() => {
-                let mut health = self.lock_health();
-                (health.responded_at, health.failed_at) = (Some(Instant::now()), None);
+                let (mut health, now) = (self.lock_health(), Instant::now());
+                (health.responded_at, health.failed_at) = (Some(now), None);
+                // The only other sample may be that of a handshake during a stall.
+                if Some(now - sent_at) < health.shortest_round_trip {
+                    health.record_round_trip(now - sent_at);
+                }
             }
             Ok(_) => {}
             Err(_) => self.record_failure(),
@@ -221,6 +278,15 @@ impl Server {
     /// Returns the time of a failure that no response has followed.
     pub fn get_failure_time(&self) -> Option<Instant> {
         self.lock_health().failed_at
+    }
+
+    /// Returns whether the server has failed, or the ping in flight is late.
+    pub fn is_suspected(&self) -> bool {
+        let health = self.lock_health();
+        health.failed_at.is_some()
+            || (health.ping_verdict.as_ref()).is_some_and(|verdict| {
+                verdict.has_changed().is_ok() && *verdict.borrow() == Verdict::Suspected
+            })
     }
 
     pub fn is_avoided(&self) -> bool {
@@ -261,25 +327,36 @@ impl Server {
         BUSY_INTERVAL_FACTOR * self.lock_health().get_busy_delay()
     }
 
-    /// Returns once the server has failed, for a caller that has just begun to wait for it.
-    pub async fn wait_for_failure(
+    /// Returns `min_verdict` or `Verdict::Failed` once a ping shows it, for a caller that has just begun
+    /// to wait for the server. If `expected_duration` of that wait would cause a ping, it is sent at once.
+    pub async fn wait_for_silence(
         self: &Arc<Self>,
+        min_verdict: Verdict,
+        expected_duration: Duration,
         find_observers: impl Fn() -> Option<Observers>,
-    ) {
+    ) -> Verdict {
         let (started_at, mut delay) = (Instant::now(), self.get_ping_delay());
+        if expected_duration > delay
+            && (self.lock_health().responded_at).is_none_or(|time| started_at - time > delay)
+        {
+            delay = Duration::ZERO;
+        }
         loop {
             let slept_at = Instant::now();
-            sleep(delay).await;
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
             if started_at.elapsed() > ISOLATION_INTERVAL && self.check_isolation(&find_observers) {
-                return self.record_failure();
+                self.record_failure();
+                return Verdict::Failed;
             }
             let has_responded = self.lock_health().responded_at > Some(slept_at + delay / 2);
             if !has_responded {
                 let mut verdict = self.start_ping(find_observers());
-                if (verdict.wait_for(Option::is_some).await)
-                    .is_ok_and(|is_alive| *is_alive == Some(false))
+                if let Ok(verdict) = verdict.wait_for(|verdict| *verdict >= min_verdict).await
+                    && *verdict != Verdict::Alive
                 {
-                    return;
+                    return *verdict;
                 }
             }
             delay = (started_at.elapsed() / 4).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)
@@ -326,14 +403,14 @@ impl Server {
     }
 
     /// Starts a ping, unless one is in flight.
-    fn start_ping(self: &Arc<Self>, observers: Option<Observers>) -> watch::Receiver<Option<bool>> {
+    fn start_ping(self: &Arc<Self>, observers: Option<Observers>) -> watch::Receiver<Verdict> {
         let mut health = self.lock_health();
         if let Some(verdict) =
             (health.ping_verdict.as_ref()).filter(|verdict| verdict.has_changed().is_ok())
         {
             return verdict.clone();
         }
-        let (sender, verdict) = watch::channel(None);
+        let (sender, verdict) = watch::channel(Verdict::Pending);
         (health.ping_verdict, health.ping_started_at) =
             (Some(verdict.clone()), Some(Instant::now()));
         drop(health);
@@ -344,15 +421,44 @@ impl Server {
     async fn run_ping(
         self: Arc<Self>,
         observers: Option<Observers>,
-        verdict: watch::Sender<Option<bool>>,
+        verdict: watch::Sender<Verdict>,
     ) {
-        let (started_at, mut ping) = (Instant::now(), pin!(self.send_ping("/ping")));
+        let (started_at, sent_at) = (Instant::now(), OnceLock::new());
+        let mut ping = pin!(async {
+            let socket = self.connect(None).await.ok()?;
+            _ = sent_at.set(Instant::now());
+            self.send_ping_on(socket, "/ping").await
+        });
+        // The handshake and the proof of the cluster then overlap the wait for this ping.
+        let mut servers = observers.iter().flat_map(|observers| &observers.servers);
+        if let Some(standby) = servers.find(|server| server.get_failure_time().is_none()) {
+            standby.start_spare_connection();
+        }
+        let mut is_late = false;
+        let detect_failure = async {
+            let delay = self.get_ping_delay();
+            sleep(delay).await;
+            // A new connection, above all with TLS, has taken round trips of its own.
+            if let Some(end) = sent_at.get().map(|time| *time + delay / 2)
+                && end > Instant::now()
+            {
+                sleep_until(end).await;
+            }
+            is_late = observers.is_some();
+            let is_backing_off = (self.lock_health().false_suspicion_at)
+                .is_some_and(|time| time.elapsed() < FALSE_SUSPICION_BACKOFF);
+            if is_late && !is_backing_off {
+                verdict.send_replace(Verdict::Suspected);
+                sleep(QUESTION_DELAY).await;
+            }
+            self.confirm_silence(observers).await
+        };
         let headers = tokio::select! {
             biased;
             headers = &mut ping => headers,
-            () = self.confirm_silence(observers) => {
+            () = detect_failure => {
                 self.record_failure();
-                verdict.send_replace(Some(false));
+                verdict.send_replace(Verdict::Failed);
                 // A late answer ends the failure at once.
                 timeout(PING_TIMEOUT, ping).await.ok().flatten()
             }
@@ -362,8 +468,9 @@ impl Server {
             health.cluster_id = parse_cluster_id(headers);
             // `Health` has one receiver.
             health.record_ping(delay, verdict.receiver_count() > 1);
+            health.false_suspicion_at = is_late.then(Instant::now).or(health.false_suspicion_at);
         }
-        verdict.send_replace(Some(headers.is_some()));
+        verdict.send_replace(headers.map_or(Verdict::Failed, |_| Verdict::Alive));
     }
 
     fn build_ping(&self, path: &str) -> hyper::http::Result<Request<Full<Bytes>>> {
@@ -372,22 +479,19 @@ impl Server {
     }
 
     async fn send_ping(&self, path: &str) -> Option<HeaderMap> {
-        let (request, socket) = (self.build_ping(path).ok()?, self.connect(None).await.ok()?);
-        Some(
-            self.send_request(socket, request)
-                .await
-                .ok()?
-                .into_parts()
-                .0
-                .headers,
-        )
+        self.send_ping_on(self.connect(None).await.ok()?, path)
+            .await
     }
 
-    /// Returns once a ping that has just started is late enough to mean a failure.
+    async fn send_ping_on(&self, socket: Connection, path: &str) -> Option<HeaderMap> {
+        let response = self.send_request(socket, self.build_ping(path).ok()?);
+        Some(response.await.ok()?.into_parts().0.headers)
+    }
+
+    /// Returns once a ping that has just become late means a failure.
     ///
     /// Each wait starts when the last has ended, so a pause of this process shortens only one.
     async fn confirm_silence(&self, observers: Option<Observers>) {
-        sleep(self.get_ping_delay()).await;
         let jitter = self.lock_health().get_jitter();
         let margin = 2 * jitter + self.get_ping_delay();
         let Some(observers) = observers else {

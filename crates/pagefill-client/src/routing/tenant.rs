@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::clock::StoreClock;
 use super::key::{Position, parse_position};
-use super::server::{Observers, Server};
+use super::server::{Observers, Server, Verdict};
 use super::settlement::UnsettledRequest;
 use super::{Router, Servers};
 use crate::Config;
@@ -57,6 +57,8 @@ pub(super) struct TenantState {
     /// As of the latest response.
     pub position: Option<Position>,
     pub unsettled_requests: Vec<Arc<UnsettledRequest>>,
+    /// How long the latest successful request that may commit has taken.
+    pub commit_duration: Option<Duration>,
 }
 
 pub(super) struct Tenant {
@@ -192,8 +194,28 @@ impl Router {
         timeout(DISCOVERY_TIMEOUT, pings.any(ready)).await == Ok(true)
     }
 
-    /// Returns once `server` has failed. It never does while a request has nowhere else to go.
-    pub(super) async fn wait_for_failure(&self, server: &Arc<Server>) {
+    pub(super) fn is_owner(&self, server: &Arc<Server>) -> bool {
+        self.get_route().is_some_and(|route| {
+            (route.members.first()).is_some_and(|owner| Arc::ptr_eq(&owner.target.server, server))
+        })
+    }
+
+    /// Returns the id of the route's owner, if that is suspected and `target` is another member.
+    pub(super) fn find_suspect_id(&self, target: &Target) -> Option<u64> {
+        let route = self.get_route()?;
+        let (owner, others) = route.members.split_first()?;
+        let is_target = |member: &Member| Arc::ptr_eq(&member.target.server, &target.server);
+        (others.iter().any(is_target) && owner.is_trusted() && owner.target.server.is_suspected())
+            .then_some(owner.id)
+    }
+
+    /// Like `Server::wait_for_silence`, but never returns while a request has nowhere else to go.
+    pub(super) async fn wait_for_silence(
+        &self,
+        server: &Arc<Server>,
+        min_verdict: Verdict,
+        expected_duration: Duration,
+    ) -> Verdict {
         let is_other = |member: &Member| !Arc::ptr_eq(&member.target.server, server);
         let is_observer = |member: &Member| is_other(member) && member.is_trusted();
         let has_alternative = self.config.seeds.len() > 1
@@ -211,6 +233,6 @@ impl Router {
                 .collect();
             (!servers.is_empty()).then_some(Observers { member_id, servers })
         };
-        server.wait_for_failure(find_observers).await
+        (server.wait_for_silence(min_verdict, expected_duration, find_observers)).await
     }
 }

@@ -5,7 +5,6 @@ use std::{panic::AssertUnwindSafe, pin::pin};
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::TenantName;
-use pagefill_sql::Intent;
 use tokio::time::Instant;
 
 use crate::{
@@ -62,25 +61,26 @@ impl Node {
         parsed: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Option<Bytes>, RequestError> {
-        let baton = parsed.baton.unwrap_or_default();
-        if baton.stream.is_some()
-            || parsed.workload.intent != Intent::ReadOnly
-            || parsed.key.is_some_and(|key| !key.allows_plain_read())
-            || self.replicas.find_owner(tenant).is_none()
-        {
+        if !parsed.is_plain_read() || self.replicas.find_owner(tenant).is_none() {
             return Ok(None);
         }
-        let pipeline = Pipeline {
-            requests: parsed.into(),
-            baton,
-            grant,
-        };
-        let read = self.answer_read(tenant, pipeline, None).boxed();
-        let result = AssertUnwindSafe(read).catch_unwind().await;
-        match result.map_err(|_| report_panic())?? {
+        match self.read_locally(tenant, parsed, grant, None).await? {
             Reply::Response { body, .. } => Ok(Some(body)),
             _ => Ok(None),
         }
+    }
+
+    /// Like `answer_read`, for a client of this server. A panic becomes an error.
+    pub(super) async fn read_locally(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        grant: Grant,
+        known_route: Option<Route>,
+    ) -> Result<Reply, RequestError> {
+        let read = (self.answer_read(tenant, parsed.create_message(grant), known_route)).boxed();
+        let result = AssertUnwindSafe(read).catch_unwind().await;
+        result.map_err(|_| report_panic())?
     }
 }
 

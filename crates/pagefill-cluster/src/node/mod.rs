@@ -3,6 +3,7 @@
 mod composition;
 mod dispatch;
 mod local_read;
+pub(crate) mod suspicion;
 
 use std::{sync::Arc, time::Duration};
 

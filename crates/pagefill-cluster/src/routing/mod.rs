@@ -4,6 +4,7 @@ mod attempts;
 mod candidates;
 pub(crate) mod client_routes;
 mod crash_limit;
+mod false_suspicions;
 mod keys;
 pub(crate) mod rounds;
 mod router;
@@ -25,4 +26,6 @@ pub(crate) struct Router {
     registry: Arc<Registry>,
     peers: Arc<Peers>,
     routes: Arc<RouteTable>,
+    #[new(default)]
+    pub false_suspicions: false_suspicions::FalseSuspicions,
 }

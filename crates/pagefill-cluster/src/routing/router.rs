@@ -24,6 +24,23 @@ use crate::{
 const OWNER_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
+impl ParsedPipeline {
+    /// Returns whether a server other than the owner may answer it.
+    pub(crate) fn is_plain_read(&self) -> bool {
+        self.baton.is_none_or(|baton| baton.stream.is_none())
+            && self.workload.intent == Intent::ReadOnly
+            && self.key.is_none_or(|key| key.allows_plain_read())
+    }
+
+    pub(crate) fn create_message(&self, grant: Grant) -> Pipeline {
+        Pipeline {
+            requests: self.into(),
+            baton: self.baton.unwrap_or_default(),
+            grant,
+        }
+    }
+}
+
 impl Router {
     /// Returns `None` if the request needs the owner after all.
     async fn route_read(
@@ -92,17 +109,9 @@ impl Router {
         parsed: &ParsedPipeline,
         grant: Grant,
     ) -> Result<Bytes, RequestError> {
-        let (baton, intent) = (parsed.baton.unwrap_or_default(), parsed.workload.intent);
-        let pipeline = Pipeline {
-            requests: parsed.into(),
-            baton,
-            grant,
-        };
+        let pipeline = parsed.create_message(grant);
         let sql = TrackedSql::new(&pipeline.requests, &self.peers);
-        let is_read = baton.stream.is_none()
-            && intent == Intent::ReadOnly
-            && parsed.key.is_none_or(|key| key.allows_plain_read());
-        if is_read {
+        if parsed.is_plain_read() {
             let read = run_until_deadline(
                 grant.deadline,
                 pin!(self.route_read(tenant, &pipeline, &sql)),
@@ -113,6 +122,18 @@ impl Router {
             }
         }
         // Boxed, so that a read does not copy it.
+        Box::pin(self.route_pipeline(tenant, parsed, &pipeline, &sql)).await
+    }
+
+    /// Like `execute_parsed`, for a read that a follower has answered with `Reply::NeedsOwner`.
+    pub async fn execute_on_owner(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        grant: Grant,
+    ) -> Result<Bytes, RequestError> {
+        let pipeline = parsed.create_message(grant);
+        let sql = TrackedSql::new(&pipeline.requests, &self.peers);
         Box::pin(self.route_pipeline(tenant, parsed, &pipeline, &sql)).await
     }
 

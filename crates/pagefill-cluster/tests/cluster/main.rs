@@ -49,6 +49,7 @@ mod silent_routers;
 mod slow_open;
 mod standby;
 mod store_bill;
+mod suspicion;
 mod tenant_list;
 mod upgrade;
 mod usage;

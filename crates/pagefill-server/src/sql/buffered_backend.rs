@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefill_client::relay::Sender;
-use pagefill_cluster::{Grant, IdempotencyKey, ParsedPipeline};
+use pagefill_cluster::{Grant, IdempotencyKey, ParsedPipeline, Suspicion};
 use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::buffer_budget::Reservation;
+use crate::client_routes::report_live_suspect;
 use crate::{ApiError, Backend, BufferBudget, ErrorKind, Proxy};
 
 #[derive(Clone)]
@@ -51,6 +52,7 @@ impl BufferedBackend {
         request: PipelineRequest,
         grant: Grant,
         key: Option<IdempotencyKey>,
+        suspicion: Option<Suspicion>,
     ) -> Result<(Bytes, Option<Reservation>), ApiError> {
         let backend = match &self.upstream {
             Upstream::Local(backend) => backend,
@@ -67,7 +69,12 @@ impl BufferedBackend {
         };
         let mut pipeline = ParsedPipeline::new(request, grant.profile).await?;
         pipeline.key = key;
-        let json = backend.execute(tenant, &pipeline, grant).await?;
+        let json = match suspicion {
+            Some(suspicion) => (backend.execute_on_suspicion(tenant, &pipeline, grant, suspicion))
+                .await?
+                .ok_or_else(report_live_suspect)?,
+            None => backend.execute(tenant, &pipeline, grant).await?,
+        };
         let refusal = match self.buffers.reserve_if_large(tenant, json.len()) {
             Ok(reservation) => return Ok((json, reservation)),
             Err(refusal) => refusal,

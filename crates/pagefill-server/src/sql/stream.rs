@@ -93,7 +93,7 @@ impl BackendStream {
         };
         let (json, reservation) = self
             .backend
-            .execute(&self.tenant, request, grant, key)
+            .execute(&self.tenant, request, grant, key, None)
             .await?;
         let mut response: RawResponse =
             serde_json::from_slice(&json).map_err(report_invalid_response)?;

@@ -34,7 +34,9 @@ impl BufferedBackend {
             baton: None,
             requests: vec![StreamRequest::Close],
         };
-        self.execute(tenant, request, grant, None).await.map(drop)
+        self.execute(tenant, request, grant, None, None)
+            .await
+            .map(drop)
     }
 
     /// Fails if the tenant refuses `token`, whose grant in this process is `grant`. A tenant that

@@ -35,6 +35,7 @@ pub(super) fn build_router() -> Router<AppState> {
         .route("/v2/pipeline", post(pipeline::serve_pipeline))
         .route("/v3/pipeline", post(pipeline::serve_pipeline))
         .route(keys::KEYED_PIPELINE_PATH, post(pipeline::serve_pipeline))
+        .route("/v3/keyed/prefetch", post(pipeline::serve_prefetch))
         .route("/v3/keyed/heartbeat", post(keys::serve_heartbeat))
         .route(keys::RENEWAL_PATH, post(keys::serve_renewal))
         .route(keys::KEYED_CURSOR_PATH, post(cursor::serve_cursor))

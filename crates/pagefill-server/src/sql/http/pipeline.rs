@@ -1,12 +1,14 @@
 //! Pipelines of Hrana 2 and 3.
 
 use axum::body::HttpBody;
-use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use pagefill_cluster::{ParsedPipeline, Suspicion};
 use pagefill_format::TenantName;
 use pagefill_hrana::keys::KEY_HEADER;
+use pagefill_hrana::route::SUSPECT_HEADER;
 use pagefill_hrana::{PipelineRequest, PipelineResponse, StreamRequest, StreamResult};
 use pagefill_sql::{ClientProfile, find_discarded_state};
 use tokio::time::Instant;
@@ -18,7 +20,7 @@ use super::keys::{
     KEYED_PIPELINE_PATH, add_origin_headers, create_time_response, is_token_accepted,
 };
 use crate::buffer_budget::attach_reservation;
-use crate::client_routes::RouteQuery;
+use crate::client_routes::{RouteQuery, add_liveness_header, parse_suspicion};
 use crate::sql::buffered_backend::find_baton;
 use crate::sql::client_state::ClientState;
 use crate::sql::stream::report_invalid_response;
@@ -57,6 +59,7 @@ pub(crate) async fn answer_pipeline_request(
         Ok(query) => query,
         Err(error) => return error.into_response(),
     };
+    let suspicion = parse_suspicion(request.headers());
     let has_key = request.headers().contains_key(KEY_HEADER);
     if keyed_tenant.is_some() && !has_key && request.body().is_end_stream() {
         return create_time_response(state, &tenant);
@@ -65,7 +68,7 @@ pub(crate) async fn answer_pipeline_request(
     {
         Ok(request) => {
             let deadline = request.grant.deadline;
-            let mut response = execute_pipeline(state, request, endpoint)
+            let mut response = execute_pipeline(state, request, endpoint, suspicion)
                 .await
                 .into_response();
             let (is_authorized, status) = (is_token_accepted(&response), response.status());
@@ -85,6 +88,35 @@ pub(crate) async fn answer_pipeline_request(
     response
 }
 
+/// Says whether the client's suspect is alive. The pipeline is never executed.
+pub(super) async fn serve_prefetch(
+    State(state): State<AppState>,
+    headers: HeaderMap,
+    request: Authorized<PipelineRequest>,
+) -> Result<HeaderMap, ApiError> {
+    let (suspicion, backend) = (parse_suspicion(&headers).zip(state.backend.get_local()))
+        .ok_or_else(|| {
+            ApiError::invalid_request(format!(
+                "a prefetch must go to a server, with a member's id in {SUSPECT_HEADER}"
+            ))
+        })?;
+    reject_internal_requests(&request.body)?;
+    let pipeline = ParsedPipeline::new(request.body, request.grant.profile).await?;
+    let probe = backend.probe_with_prefetch(&request.tenant, &pipeline, suspicion.member_id);
+    let mut headers = HeaderMap::new();
+    add_liveness_header(&mut headers, probe.await);
+    Ok(headers)
+}
+
+fn reject_internal_requests(body: &PipelineRequest) -> Result<(), ApiError> {
+    match body.requests.iter().position(StreamRequest::is_internal) {
+        Some(index) => Err(ApiError::invalid_request(format!(
+            "request {index} has an unknown type"
+        ))),
+        None => Ok(()),
+    }
+}
+
 async fn execute_pipeline(
     state: &AppState,
     Authorized {
@@ -95,12 +127,9 @@ async fn execute_pipeline(
         _reservations,
     }: Authorized<PipelineRequest>,
     endpoint: Endpoint,
+    suspicion: Option<Suspicion>,
 ) -> Result<Response, ApiError> {
-    if let Some(index) = body.requests.iter().position(StreamRequest::is_internal) {
-        return Err(ApiError::invalid_request(format!(
-            "request {index} has an unknown type"
-        )));
-    }
+    reject_internal_requests(&body)?;
     let (closes_stream, discarded_state) = match &body.requests[..] {
         [requests @ .., StreamRequest::Close] => (true, find_discarded_state(requests)),
         _ => (false, None),
@@ -113,7 +142,10 @@ async fn execute_pipeline(
             answer_expired_rollback(baton, &body.requests, endpoint == Endpoint::Hrana2)
         });
     let tracked_request = (state.http_drain).track_request(baton.as_deref(), closes_stream);
-    let result = state.backend.execute(&tenant, body, grant, key).await;
+    let result = state
+        .backend
+        .execute(&tenant, body, grant, key, suspicion)
+        .await;
     let next_baton = result.as_ref().map(|(json, _)| find_baton(json));
     tracked_request.finish_request(next_baton).await;
     let json = match (result, discarded_state) {

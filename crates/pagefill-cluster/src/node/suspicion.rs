@@ -1,0 +1,140 @@
+//! Serves a client whose ping of a tenant's owner is late, before this server's own ping has ended.
+//!
+//! A standby starts the read, or fetches the pages of any other request, together with that ping. Both are
+//! correct whether or not the owner lives. If it does, it gets no hedge, and the next suspicions of it
+//! start no work until a ping has confirmed them. So false ones add no load to a busy server, and little here.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use pagefill_format::{NodeIdentity, TenantName};
+
+use crate::{
+    error::RequestError,
+    message::{Reply, grant::Grant, workload::ParsedPipeline},
+    node::Node,
+    replication::replica::Replica,
+    transport::PING_TIMEOUT,
+};
+
+/// What a client says about another server.
+#[derive(Clone, Copy, Debug)]
+pub struct Suspicion {
+    pub member_id: u64,
+    /// Whether that server has a copy of the request.
+    pub is_hedge: bool,
+}
+
+fn count_suspicion(outcome: &'static str) {
+    metrics::counter!("pagefill_client_suspicions_total", "outcome" => outcome).increment(1);
+}
+
+impl Node {
+    /// Returns the member `member_id`, unless the router already passes it over.
+    fn find_suspect(&self, member_id: u64) -> Option<NodeIdentity> {
+        let (members, peers) = (self.peers.registry.get_members(), &self.peers);
+        (members.iter())
+            .find(|member| member.incarnation == member_id)
+            .filter(|member| {
+                peers.get_unresponsive_duration(member) < peers.get_hedge_timeout(member)
+            })
+            .cloned()
+    }
+
+    /// Returns the replica of `tenant`, if this server is the standby of `suspect` and may start work for it early.
+    fn find_standby_replica(
+        &self,
+        tenant: &TenantName,
+        suspect: &NodeIdentity,
+    ) -> Option<Arc<Replica>> {
+        if self.router.false_suspicions.has_recent_suspicion(suspect) {
+            return None;
+        }
+        self.replicas.find_replica(tenant).filter(|replica| {
+            replica.is_current_standby(&self.process.identity)
+                && replica.get_route().get_owner() == Some(suspect)
+        })
+    }
+
+    fn refute_suspicion(&self, suspect: &NodeIdentity, has_started_work: bool) {
+        self.router.false_suspicions.record_suspicion(suspect);
+        count_suspicion(if has_started_work {
+            "false_after_work"
+        } else {
+            "false"
+        });
+    }
+
+    /// Returns whether the member `member_id` answers a ping before the router would pass it over.
+    /// Meanwhile its standby fetches the pages of `parsed`, which it does not execute.
+    pub async fn probe_with_prefetch(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        member_id: u64,
+    ) -> bool {
+        let Some(suspect) = self.find_suspect(member_id) else {
+            return false;
+        };
+        let probe = (self.peers).probe(&suspect, self.peers.get_hedge_timeout(&suspect));
+        let replica = self.find_standby_replica(tenant, &suspect);
+        let load = match &replica {
+            Some(replica) => {
+                (replica
+                    .overlap_prefetch(Some(&parsed.workload), probe)
+                    .boxed())
+                .await
+            }
+            None => probe.await,
+        };
+        match load {
+            Some(_) => self.refute_suspicion(&suspect, replica.is_some()),
+            None => count_suspicion("confirmed"),
+        }
+        load.is_some()
+    }
+
+    /// Like `execute_parsed`. Returns `None` for a hedge whose suspect is alive.
+    pub async fn execute_on_suspicion(
+        &self,
+        tenant: &TenantName,
+        parsed: &ParsedPipeline,
+        grant: Grant,
+        Suspicion {
+            member_id,
+            is_hedge,
+        }: Suspicion,
+    ) -> Result<Option<Bytes>, RequestError> {
+        let suspect = (self.find_suspect(member_id)).filter(|suspect| {
+            parsed.is_plain_read() && self.find_standby_replica(tenant, suspect).is_some()
+        });
+        let (mut is_alive, mut needs_owner) = (false, false);
+        if let Some(suspect) = suspect {
+            let read = self.read_locally(tenant, parsed, grant, self.routes.get_route(tenant));
+            tokio::select! {
+                biased;
+                // However late it answers, the owner has the pages.
+                Some(_) = self.peers.probe(&suspect, PING_TIMEOUT) => {
+                    self.refute_suspicion(&suspect, true);
+                    is_alive = true;
+                }
+                result = read => match result {
+                    Ok(Reply::Response { body, .. }) => {
+                        count_suspicion("answered");
+                        return Ok(Some(body));
+                    }
+                    // The router reports an error only if the owner does not answer either.
+                    result => needs_owner = matches!(result, Ok(Reply::NeedsOwner)),
+                },
+            }
+        }
+        is_alive = is_alive || self.probe_with_prefetch(tenant, parsed, member_id).await;
+        let execution = match is_alive {
+            true if is_hedge => return Ok(None),
+            false if needs_owner => self.router.execute_on_owner(tenant, parsed, grant).boxed(),
+            _ => self.execute_parsed(tenant, parsed, grant).boxed(),
+        };
+        execution.await.map(Some)
+    }
+}
