@@ -34,7 +34,8 @@ pub struct Server {
 
 impl Server {
     async fn open(log: Arc<Log>, disk: &Disk, limits: Arc<BackgroundLimits>) -> Self {
-        let root = tempfile::tempdir().unwrap();
+        // Tests that seed `fastrand` draw the same names, and another process may still write to one.
+        let root = TempDir::with_prefix(format!("{}-", std::process::id())).unwrap();
         let directory = root.path().join("app");
         std::fs::create_dir(&directory).unwrap();
         for (name, bytes) in disk {
