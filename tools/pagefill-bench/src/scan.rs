@@ -5,9 +5,6 @@ use pagefill_testkit::{Statement, Value};
 
 use crate::dataset::Template;
 
-/// An index-driven read touches one random table page for each row, so it gets fewer pages.
-const INDEX_DRIVEN_DIVISOR: u64 = 10;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum ScanKind {
     /// A primary key range, with overflow chains if the schema has them.
@@ -19,6 +16,10 @@ pub enum ScanKind {
     IndexDriven,
     /// The forward range with LIMIT 10.
     Limit10,
+    /// The forward range, in search of the first row without a body. There is none.
+    FirstMatch,
+    /// The same search through the index.
+    IndexFirstMatch,
 }
 
 impl ScanKind {
@@ -46,7 +47,10 @@ pub fn build_scan(
     random: &mut fastrand::Rng,
 ) -> Scan {
     let dataset = &template.dataset;
-    let uses_index = matches!(kind, ScanKind::IndexRange | ScanKind::IndexDriven);
+    let uses_index = matches!(
+        kind,
+        ScanKind::IndexRange | ScanKind::IndexDriven | ScanKind::IndexFirstMatch
+    );
     let get_amount = |ordinal| dataset.get_amount(ordinal, dataset.get_initial_version(ordinal));
     let get_sort_key = |ordinal| match uses_index {
         true => get_amount(ordinal),
@@ -61,7 +65,7 @@ pub fn build_scan(
     let total_count = entries.len() as u64;
     let row_count = match kind {
         ScanKind::IndexRange => total_count * page_count / template.amount_index_page_count,
-        ScanKind::IndexDriven => page_count / INDEX_DRIVEN_DIVISOR,
+        _ if uses_index => page_count / template.order_page_count.div_ceil(total_count),
         _ => total_count * page_count / template.order_page_count,
     };
     let row_count = row_count.clamp(1, total_count) as usize;
@@ -103,12 +107,19 @@ pub fn build_scan(
         true => Value::Integer(sort_key as i64),
         false => dataset.get_key(ordinal),
     });
-    let sql = format!("SELECT {aggregates} FROM (SELECT {columns} FROM orders {clauses})");
+    let is_search = matches!(kind, ScanKind::FirstMatch | ScanKind::IndexFirstMatch);
+    let sql = match is_search {
+        true => format!(
+            "SELECT count(*) FROM (SELECT id FROM orders {clauses} AND coalesce(body, '') = '' LIMIT 1)"
+        ),
+        false => format!("SELECT {aggregates} FROM (SELECT {columns} FROM orders {clauses})"),
+    };
     let page_count = match kind {
         ScanKind::IndexRange => (sums[0] * template.amount_index_page_count).div_ceil(total_count),
-        ScanKind::IndexDriven => sums[0] * template.order_page_count.div_ceil(total_count),
+        _ if uses_index => sums[0] * template.order_page_count.div_ceil(total_count),
         _ => (sums[0] * template.order_page_count).div_ceil(total_count),
     };
+    let sums = if is_search { vec![0] } else { sums };
     Scan {
         page_count,
         statement: Statement::new(sql, bounds),

@@ -23,10 +23,10 @@ pub struct Arguments {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "forward,backward,index-range,index-driven,limit10"
+        default_value = "forward,backward,index-range,index-driven,limit10,first-match,index-first-match"
     )]
     kinds: Vec<ScanKind>,
-    /// Pages in the range, or the whole tree if it is smaller; a tenth of it for index-driven
+    /// Pages in the range, or the whole tree if it is smaller
     #[arg(long, default_value_t = 50_000)]
     pages: u64,
     /// Scans for each template and kind
