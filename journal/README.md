@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Hedges, retries and yielding in a failover](hedged-requests.md)
 - [Duplicate requests and retries](duplicate-requests.md)
 - [Read-ahead for scans](scan-read-ahead.md)
+- [Detecting scans from real misses](scan-detection.md)
 - [Speed and memory of import and restore](restore-speed.md)
 - [A smaller store client, by ablation](store-client.md)
 - [Recovering from an overloaded store](store-overload.md)

@@ -15,6 +15,7 @@ mod index_search;
 mod journal;
 mod live_file;
 mod miss;
+mod miss_run;
 mod pass_queue;
 mod placeholder;
 mod prediction;

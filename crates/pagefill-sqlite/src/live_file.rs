@@ -533,7 +533,8 @@ impl DatabaseFile for LiveFile {
                             _ => {}
                         }
                         prepare_to_block(&self.pacer)?;
-                        self.misses.fetch_page(page_number, stop)?
+                        self.misses
+                            .fetch_page(page_number, &self.recent_interior_pages, stop)?
                     }
                 }
             };

@@ -11,11 +11,12 @@ use std::{
 
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
 use pagefill_sql::Intent;
-use pagefill_volume::{FetchOptions, Scan, Volume, VolumeError};
+use pagefill_volume::{FetchOptions, RegionDownload, Scan, Volume, VolumeError};
 
 use crate::{
     FileError,
     auto_vacuum::fetch_moved_pages,
+    miss_run::{MissRuns, RunForecast},
     run_ahead::{RunAhead, Workload},
     stop_check::StopCheck,
     trace::{Budget, PredictedMisses},
@@ -23,7 +24,10 @@ use crate::{
 
 const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
 const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
-const MAX_SCAN_COUNT: usize = 4;
+const MAX_SCAN_COUNT: usize = 8;
+/// The second pass that exceeds its budget fetches only this many pages. If the request needs them
+/// all, the third pass shows whether a download is cheaper.
+const PROBE_PAGE_COUNT: usize = 384;
 
 /// Explains where the time of a request went.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +46,17 @@ impl AddAssign for MissStatistics {
     }
 }
 
+/// What to fetch with a missed page.
+#[derive(Default)]
+struct FetchPlan {
+    /// `None` if a scan or a download makes run-ahead unnecessary.
+    misses: Option<PredictedMisses>,
+    /// The next leaves of a run of misses.
+    siblings: Vec<PageNumber>,
+    /// Whether a scan has just begun that probably brings the page.
+    has_new_scan: bool,
+}
+
 /// The state of one request's misses.
 pub(crate) struct MissResolver {
     volume: Arc<Volume>,
@@ -50,8 +65,11 @@ pub(crate) struct MissResolver {
     budget: Budget,
     /// Misses in a row that run-ahead did not predict. It is tried again at each power of two.
     unpredicted_count: u32,
+    over_budget_pass_count: u32,
     read_ahead_bytes: u64,
+    runs: MissRuns,
     scans: Vec<Scan>,
+    download: RegionDownload,
     /// The first fetch that failed. Each further one could wait out the store's timeout again.
     failure: Option<VolumeError>,
     /// The free pages of the last commit with `auto_vacuum = FULL`.
@@ -66,12 +84,15 @@ impl MissResolver {
         workload: Option<Arc<Workload>>,
     ) -> Self {
         Self {
+            download: RegionDownload::new(volume.clone()),
             volume,
             run_ahead,
             workload,
             budget: Budget::INITIAL,
             unpredicted_count: 0,
+            over_budget_pass_count: 0,
             read_ahead_bytes: 0,
+            runs: MissRuns::default(),
             scans: Vec::new(),
             failure: None,
             vacuum_page_count: Arc::default(),
@@ -97,9 +118,11 @@ impl MissResolver {
     }
 
     /// Blocks until the page is readable. After a failed fetch, the request's later misses fail at once.
+    /// `interior_pages` are those that the connection has read last, oldest first.
     pub fn fetch_page(
         &mut self,
         page_number: PageNumber,
+        interior_pages: &[PageNumber],
         stop: StopCheck<'_>,
     ) -> Result<(), FileError> {
         self.failure.clone().map_or(Ok(()), Err)?;
@@ -108,9 +131,9 @@ impl MissResolver {
         let mut result = Ok(());
         if !stop.block_on(self.wait_for_scans(page_number))? {
             let run_ahead_started_at = Instant::now();
-            let misses = self.find_misses(page_number);
+            let plan = self.plan_fetch(page_number, interior_pages);
             run_ahead_time = run_ahead_started_at.elapsed();
-            result = stop.block_on(self.fetch(page_number, misses))?;
+            result = stop.block_on(self.fetch(page_number, plan))?;
         }
         self.statistics.wait_count += 1;
         self.statistics.run_ahead_time += run_ahead_time;
@@ -129,10 +152,64 @@ impl MissResolver {
         false
     }
 
+    /// Keeps the scan that `start_scan` returns, unless one has requested `subtree_root`. Returns whether it did.
+    fn add_scan(
+        &mut self,
+        subtree_root: PageNumber,
+        start_scan: impl FnOnce(&Arc<Volume>) -> Option<Scan>,
+    ) -> bool {
+        let is_requested = (self.scans.iter()).any(|scan| scan.has_requested(subtree_root));
+        let Some(scan) = (!is_requested).then(|| start_scan(&self.volume)).flatten() else {
+            return false;
+        };
+        (self.scans).drain(..self.scans.len().saturating_sub(MAX_SCAN_COUNT - 1));
+        self.scans.push(scan);
+        true
+    }
+
+    /// Starts the scans that the real misses or a pass of run-ahead reveal.
+    fn plan_fetch(&mut self, page_number: PageNumber, interior_pages: &[PageNumber]) -> FetchPlan {
+        let mut plan = FetchPlan::default();
+        if !self.run_ahead.is_enabled() {
+            return plan;
+        }
+        if let Some(RunForecast {
+            direction,
+            siblings,
+            subtree_root,
+        }) = (self.runs).record_miss(&self.volume, page_number, interior_pages)
+        {
+            plan.has_new_scan = subtree_root.is_some_and(|root| {
+                self.add_scan(root, |volume| {
+                    Scan::start_at(volume, root, interior_pages, direction)
+                })
+            });
+            if plan.has_new_scan {
+                return plan;
+            }
+            plan.siblings = siblings;
+        }
+        if self.download.is_on_schedule() {
+            return plan;
+        }
+        let misses = plan.misses.insert(self.find_misses(page_number));
+        if let Some(found) = &misses.scan
+            && let Some(&root) = found.path.last()
+            && self.add_scan(root, |volume| {
+                Scan::start(volume, found.usable_size, &found.path, found.direction)
+            })
+        {
+            misses.edges.clear();
+            (misses.tree_pages).retain(|page_number| !found.pages.contains(page_number));
+            plan.has_new_scan = found.pages.contains(&page_number);
+        }
+        plan
+    }
+
     fn find_misses(&mut self, page_number: PageNumber) -> PredictedMisses {
         let should_speculate =
             self.unpredicted_count == 0 || self.unpredicted_count.is_power_of_two();
-        let misses = match self.workload.as_ref().filter(|_| should_speculate) {
+        let mut misses = match self.workload.as_ref().filter(|_| should_speculate) {
             Some(workload) => self.run_ahead.speculate(workload, self.budget),
             None => PredictedMisses::default(),
         };
@@ -144,74 +221,42 @@ impl MissResolver {
         } else {
             self.unpredicted_count + 1
         };
+        self.over_budget_pass_count += u32::from(misses.is_over_miss_budget);
+        if misses.is_over_miss_budget && self.over_budget_pass_count == 2 {
+            misses.tree_pages.truncate(PROBE_PAGE_COUNT);
+        }
         misses
     }
 
-    async fn fetch(
-        &mut self,
-        page_number: PageNumber,
-        mut misses: PredictedMisses,
-    ) -> Result<(), VolumeError> {
-        let is_tree_page = misses.predicts_tree_page(page_number);
-        let workload = self.workload.clone().filter(|_| misses.scan.is_none());
-        if let Some(found) = misses.scan.take()
-            && !self.scans.iter().any(|scan| {
-                found
-                    .path
-                    .last()
-                    .is_some_and(|root| scan.has_requested(*root))
-            })
-            && let Some(scan) = Scan::start(
-                &self.volume,
-                found.usable_size,
-                &found.path,
-                found.direction,
-            )
-        {
-            self.scans
-                .drain(..self.scans.len().saturating_sub(MAX_SCAN_COUNT - 1));
-            self.scans.push(scan);
-            misses.edges.clear();
-            misses
-                .tree_pages
-                .retain(|page_number| !found.pages.contains(page_number));
-            if found.pages.contains(&page_number) && self.wait_for_scans(page_number).await {
-                return Ok(());
-            }
+    async fn fetch(&mut self, page_number: PageNumber, plan: FetchPlan) -> Result<(), VolumeError> {
+        let mut misses = plan.misses;
+        if self.run_ahead.is_enabled() {
+            let predicted_pages = misses.iter().flat_map(PredictedMisses::list_missed_pages);
+            let predicted_pages = Vec::from_iter(predicted_pages);
+            self.download
+                .record_miss(page_number, &predicted_pages)
+                .await;
+            misses.take_if(|_| self.download.is_on_schedule());
         }
-        let is_predicted = self.unpredicted_count == 0;
-        if !is_predicted
+        if plan.has_new_scan && self.wait_for_scans(page_number).await {
+            return Ok(());
+        }
+        if misses.as_ref().is_none_or(|_| self.unpredicted_count > 0)
             && (self.workload.as_ref()).is_some_and(|workload| workload.intent != Intent::ReadOnly)
         {
             let free_page_count = self.vacuum_page_count.load(Relaxed);
             fetch_moved_pages(&self.volume, page_number, free_page_count).await?;
         }
-        // Many chains in a row, or an unpredicted miss, are probably a scan, which continues in storage order.
-        for options in misses.other_pages.values_mut() {
-            options.read_ahead_bytes = options.read_ahead_bytes.max(self.read_ahead_bytes);
-        }
-        if !is_tree_page && self.run_ahead.is_enabled() {
-            self.read_ahead_bytes =
-                (self.read_ahead_bytes * 4).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
-        }
-        let options = match (is_predicted, self.unpredicted_count > 2) {
-            (true, _) => misses
-                .other_pages
-                .get(&page_number)
-                .copied()
-                .unwrap_or_default(),
-            (false, is_irregular) => FetchOptions {
-                read_ahead_bytes: self.read_ahead_bytes,
-                read_behind_bytes: if is_irregular {
-                    self.read_ahead_bytes
-                } else {
-                    0
-                },
-                ..FetchOptions::default()
-            },
+        let options = match &mut misses {
+            Some(misses) => self.choose_options(page_number, misses).await,
+            None => FetchOptions::default(),
         };
-        let others = (self.run_ahead).fetch_round(workload.as_ref(), misses);
-        tokio::join!(biased; others, self.volume.fetch_pages(vec![page_number], options)).1?;
+        let misses = misses.unwrap_or_default();
+        let workload = self.workload.as_ref().filter(|_| misses.scan.is_none());
+        let others = self.run_ahead.fetch_round(workload, misses);
+        let siblings = (self.volume).fetch_pages(plan.siblings, FetchOptions::default());
+        let page = self.volume.fetch_pages(vec![page_number], options);
+        tokio::join!(biased; others, siblings, page).2?;
 
         let is_overflow =
             |page: Vec<u8>| BtreePage::parse(page_number, &page, page.len()).is_none();
@@ -219,5 +264,34 @@ impl MissResolver {
             self.scans.iter_mut().for_each(Scan::include_overflow);
         }
         Ok(())
+    }
+
+    /// Returns how to fetch `page_number`, and sets the read-ahead of the chains among `misses`.
+    async fn choose_options(
+        &mut self,
+        page_number: PageNumber,
+        misses: &mut PredictedMisses,
+    ) -> FetchOptions {
+        // Many chains in a row, or an unpredicted miss, are probably a scan, which continues in storage order.
+        for options in misses.other_pages.values_mut() {
+            options.read_ahead_bytes = options.read_ahead_bytes.max(self.read_ahead_bytes);
+        }
+        if !misses.predicts_tree_page(page_number) {
+            self.read_ahead_bytes =
+                (self.read_ahead_bytes * 4).clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
+        }
+        let (read_ahead_bytes, read_behind_bytes) = match self.unpredicted_count {
+            0 => return (misses.other_pages.get(&page_number).copied()).unwrap_or_default(),
+            1 | 2 => (self.read_ahead_bytes, 0),
+            _ if self.download.is_near_recent_miss(page_number).await => {
+                (self.read_ahead_bytes, self.read_ahead_bytes)
+            }
+            _ => (MIN_READ_AHEAD_BYTES, 0),
+        };
+        FetchOptions {
+            read_ahead_bytes,
+            read_behind_bytes,
+            ..FetchOptions::default()
+        }
     }
 }

@@ -140,6 +140,7 @@ pub fn plan_reads(
             let create_read = |range| BulkRead {
                 range,
                 min_page_number: 1,
+                ..BulkRead::default()
             };
             ranges.into_iter().map(create_read).collect()
         } else {

@@ -70,6 +70,7 @@ pub use log::{
 };
 pub use names::{list_all_names, repair_listings};
 pub use pin_batches::PinBatches;
+pub use reads::coalesce_ranges;
 pub use restore::{BackupReport, restore_database, restore_temporary_database};
 pub use restore_points::{RestorableState, RestorePointListing, list_restore_points};
 pub use restore_target::RestoreTarget;

@@ -468,6 +468,10 @@ impl Scheduler {
         state.notify_waiters(Lane::Fill);
     }
 
+    pub fn get_prefetch_window_bytes(&self) -> u64 {
+        self.0.lock().congestion.get_prefetch_limit() as u64
+    }
+
     pub fn get_background_window_bytes(&self) -> u64 {
         let state = self.0.lock();
         match state.tuning.scheduler_disabled {

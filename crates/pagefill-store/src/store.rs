@@ -197,6 +197,11 @@ impl Store {
         self.client.scheduler.get_background_window_bytes()
     }
 
+    /// Returns the bytes that `Prefetch` reads may now have in flight.
+    pub fn get_prefetch_window_bytes(&self) -> u64 {
+        self.client.scheduler.get_prefetch_window_bytes()
+    }
+
     /// Returns whether a peer has failed lately and the link has had a queue. A miss should then
     /// read few bytes, even if that takes more round trips.
     pub fn is_link_scarce(&self) -> bool {

@@ -102,8 +102,13 @@ pub(crate) fn check_unassigned_pages(pages: &RoaringBitmap) -> Result<(), Volume
     }
 }
 
-fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
-    ranges.iter().map(|range| range.end - range.start).sum()
+pub(crate) fn has_layer(stack: &LayerStack, id: LayerId) -> bool {
+    stack.layers.iter().any(|layer| layer.get_id() == id)
+}
+
+pub(crate) fn sum_lengths<'a>(ranges: impl IntoIterator<Item = &'a Range<u64>>) -> u64 {
+    let lengths = ranges.into_iter().map(|range| range.end - range.start);
+    lengths.sum()
 }
 
 /// Returns the largest gap between `frames` to read through. Those gaps add up to about the frames' own size at most.
@@ -287,6 +292,11 @@ impl Volume {
         }
     }
 
+    /// Returns whether reading the base version of a page takes a request.
+    pub fn needs_fetch(&self, page_number: PageNumber) -> bool {
+        self.state.read().needs_fetch(page_number)
+    }
+
     /// Returns whether a read in flight holds the indexed copy of a page.
     pub fn is_being_read(&self, page_number: PageNumber) -> bool {
         let stack = self.get_base_stack();
@@ -403,27 +413,35 @@ impl Volume {
         })
     }
 
-    /// After `error` in a read from `stack`, moves the base onto the current manifest if compaction
-    /// has replaced a layer. Returns `error` if that does not explain it.
-    pub(crate) async fn recover_from_collection(
-        self: &Arc<Self>,
+    /// After `error` in a read from `stack`, returns the layers of `stack` that compaction has
+    /// replaced. Returns `error` if that does not explain it.
+    pub(crate) async fn list_replaced_layers(
+        &self,
         stack: &LayerStack,
         error: VolumeError,
-    ) -> Result<(), VolumeError> {
+    ) -> Result<Vec<LayerId>, VolumeError> {
         if !matches!(&error, VolumeError::Storage(error) if error.is_object_missing()) {
             return Err(error);
         }
         self.log.refresh_manifest(Priority::Urgent).await?;
         let current = self.log.lock_head().stack.clone();
-        if stack.layers.iter().all(|layer| {
-            current
-                .layers
-                .iter()
-                .any(|other| other.get_id() == layer.get_id())
-        }) {
-            return Err(error);
+        let ids = stack.layers.iter().map(|layer| layer.get_id());
+        let ids = Vec::from_iter(ids.filter(|id| !has_layer(&current, *id)));
+        if ids.is_empty() { Err(error) } else { Ok(ids) }
+    }
+
+    /// After `error` in a query's read from `stack`, moves the base off the layers that compaction
+    /// has replaced. That expires older readers, so a base that may have left the deleted layer stays.
+    async fn recover_from_collection(
+        self: &Arc<Self>,
+        stack: &LayerStack,
+        error: VolumeError,
+    ) -> Result<(), VolumeError> {
+        let replaced_ids = self.list_replaced_layers(stack, error).await?;
+        let base = self.get_base_stack();
+        if replaced_ids.iter().all(|id| has_layer(&base, *id)) {
+            self.move_base_to_durable_state().await;
         }
-        self.move_base_to_durable_state().await;
         Ok(())
     }
 }

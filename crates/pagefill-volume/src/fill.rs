@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::FuturesUnordered};
+use pagefill_format::LayerId;
 use pagefill_storage::{Layer, LayerStack, SectionDownload, plan_reads, run_blocking};
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
@@ -18,7 +19,8 @@ use tokio::time::Instant;
 
 use self::order::{PlannedRead, RegionUsage};
 use crate::{
-    BackgroundLimits, Volume, VolumeError, WorkingSetPeer, fetch::check_unassigned_pages,
+    BackgroundLimits, Volume, VolumeError, WorkingSetPeer,
+    fetch::{check_unassigned_pages, has_layer},
     limits::FILL_READ_COUNT,
 };
 
@@ -35,7 +37,7 @@ const PAGES_PER_SCRUB: usize = 4096;
 
 impl Volume {
     /// Assigns the absent pages among `pages` to the layers that hold them, newest first.
-    fn assign_absent_pages(
+    pub(crate) fn assign_absent_pages(
         &self,
         stack: &LayerStack,
         pages: RoaringBitmap,
@@ -110,10 +112,16 @@ impl Volume {
         check_unassigned_pages(&unassigned_pages)
     }
 
-    /// Copies every absent page in large reads, the most useful first.
-    async fn copy_all_pages(self: &Arc<Self>, stack: &Arc<LayerStack>) -> Result<(), VolumeError> {
+    /// Copies every absent page outside the layers `skipped_ids` in large reads, the most useful first.
+    async fn copy_all_pages(
+        self: &Arc<Self>,
+        stack: &Arc<LayerStack>,
+        skipped_ids: &[LayerId],
+    ) -> Result<(), VolumeError> {
         let (mut ordered_at, mut page_read_count) = (Instant::now(), self.count_page_reads());
-        let (assignments, unassigned_pages) = self.assign_absent_pages(stack, stack.list_pages());
+        let (mut assignments, unassigned_pages) =
+            self.assign_absent_pages(stack, stack.list_pages());
+        assignments.retain(|(layer, _)| !skipped_ids.contains(&layer.get_id()));
         let volume = self.clone();
         let writeback = &run_blocking(move || volume.create_writeback()).await?;
         let mut waiting_reads: Vec<_> =
@@ -227,15 +235,20 @@ impl Volume {
         if self.needs_scrub.load(Relaxed) {
             self.scrub().await?;
         }
+        // A reader may keep the base on layers that are deleted. Their pages wait until it ends.
+        let mut replaced_ids = Vec::new();
         while !self.is_complete() {
             let (stack, missing_page_count) = (self.get_base_stack(), self.count_missing_pages());
             if missing_page_count == 0 {
                 self.checkpoint_and_sync().await?;
                 continue;
             }
+            replaced_ids.retain(|id| has_layer(&stack, *id));
             let copy = async {
-                self.download_indexes().await?;
-                self.copy_all_pages(&stack).await
+                if replaced_ids.is_empty() {
+                    self.download_indexes().await?;
+                }
+                self.copy_all_pages(&stack, &replaced_ids).await
             };
             // A new snapshot makes the plan useless. Smaller merges only cost their part of one pass.
             let is_replaced = async {
@@ -246,7 +259,7 @@ impl Volume {
             let result =
                 tokio::select! { biased; result = copy => result, () = is_replaced => continue };
             match result {
-                Err(error) => self.recover_from_collection(&stack, error).await?,
+                Err(error) => replaced_ids = self.list_replaced_layers(&stack, error).await?,
                 Ok(()) if self.count_missing_pages() >= missing_page_count => {
                     tokio::time::sleep(Duration::from_millis(100)).await
                 }

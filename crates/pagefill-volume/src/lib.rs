@@ -11,6 +11,7 @@ mod checkpoint;
 mod checksums;
 mod descent;
 mod disk_task;
+mod download;
 mod error;
 mod fetch;
 mod file_cache;
@@ -38,6 +39,7 @@ mod working_set;
 
 pub use change::{Change, MergedChanges, WrittenPages};
 pub use descent::Edge;
+pub use download::RegionDownload;
 pub use error::VolumeError;
 pub use fetch::FetchOptions;
 pub use follow::DecodedChanges;

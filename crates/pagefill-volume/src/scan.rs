@@ -8,7 +8,11 @@ use futures::{
     FutureExt,
     future::{join_all, try_join_all},
 };
-use pagefill_format::{PageNumber, PageSource, btree::BtreePage, list_tree_level};
+use pagefill_format::{
+    PageNumber, PageSource, TreeSampler,
+    btree::{BtreePage, DatabaseHeader, MAX_TREE_HEIGHT},
+    list_tree_level,
+};
 use pagefill_storage::{Layer, LayerStack, SubtreeExtent, run_blocking};
 use pagefill_store::Priority;
 use roaring::RoaringBitmap;
@@ -61,16 +65,54 @@ impl Scan {
         path: &[PageNumber],
         direction: ScanDirection,
     ) -> Option<Self> {
-        let mut subtree_roots =
-            list_tree_level(&**volume, usable_size, *path.first()?, path.len() - 1);
+        let level = list_tree_level(&**volume, usable_size, *path.first()?, path.len() - 1);
+        Self::start_in_level(volume, usable_size, level, *path.last()?, direction)
+    }
+
+    /// Like `start`, for a lowest interior page whose tree is unknown. The trees whose roots are
+    /// last in `recent_pages` are searched first.
+    pub fn start_at(
+        volume: &Arc<Volume>,
+        subtree_root: PageNumber,
+        recent_pages: &[PageNumber],
+        direction: ScanDirection,
+    ) -> Option<Self> {
+        let usable_size = DatabaseHeader::parse(&volume.read_page(1).ok()?)
+            .ok()?
+            .usable_size;
+        let mut tree_roots = TreeSampler::new(&**volume)?.list_roots();
+        tree_roots.sort_by_key(|root| recent_pages.iter().position(|page| page == root));
+        let search_tree = |tree_root| {
+            for depth in 0..MAX_TREE_HEIGHT {
+                let level = list_tree_level(&**volume, usable_size, tree_root, depth);
+                if level.contains(&subtree_root) {
+                    return Some(level);
+                }
+                if level
+                    .first()
+                    .is_none_or(|page| volume.is_subtree_root(*page))
+                {
+                    break;
+                }
+            }
+            None
+        };
+        let level = tree_roots.into_iter().rev().find_map(search_tree)?;
+        Self::start_in_level(volume, usable_size, level, subtree_root, direction)
+    }
+
+    /// `subtree_roots` are all the lowest interior pages of a tree, in key order.
+    fn start_in_level(
+        volume: &Arc<Volume>,
+        usable_size: usize,
+        mut subtree_roots: Vec<PageNumber>,
+        first_root: PageNumber,
+        direction: ScanDirection,
+    ) -> Option<Self> {
         if direction == ScanDirection::Backward {
             subtree_roots.reverse();
         }
-        subtree_roots.drain(
-            ..subtree_roots
-                .iter()
-                .position(|root| Some(root) == path.last())?,
-        );
+        subtree_roots.drain(..subtree_roots.iter().position(|root| *root == first_root)?);
         let mut scan = Self {
             volume: volume.clone(),
             usable_size,

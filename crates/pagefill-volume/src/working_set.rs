@@ -176,7 +176,8 @@ impl Volume {
         match self.count_missing_pages() {
             0 => Ok(()),
             _ => match copy.await {
-                Err(error) => self.recover_from_collection(stack, error).await,
+                // The next checkpoint that the readers allow moves the base off those layers.
+                Err(error) => self.list_replaced_layers(stack, error).await.map(drop),
                 Ok(()) => Ok(()),
             },
         }

@@ -26,12 +26,12 @@ from support.cluster import import_database
 from support.cold_tenant import build_series, fail_over_tenant, measure_request
 
 CASES = [
-    Case(bug=363, expected_failure="GETs, got"),
-    Case(bug=363, flags="--range", expected_failure="GETs, got"),
-    Case(bug=363, flags="--json", expected_failure="GETs, got"),
-    Case(bug=363, flags="--default", expected_failure="GETs, got"),
-    Case(bug=363, flags="--update", expected_failure="GETs, got"),
-    Case(bug=363, flags="--copy", expected_failure="GETs, got"),
+    Case(bug=363),
+    Case(bug=363, flags="--range"),
+    Case(bug=363, flags="--json"),
+    Case(bug=363, flags="--default"),
+    Case(bug=363, flags="--update"),
+    Case(bug=363, flags="--copy"),
 ]
 RESOURCES = Resources(seconds=60, cores=1, memory_gib=2)
 

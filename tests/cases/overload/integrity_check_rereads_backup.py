@@ -14,8 +14,8 @@ from support.cluster import import_database
 from support.cold_tenant import build_series, fail_over_tenant, measure_request
 
 CASES = [
-    Case(bug=365, expected_failure="MB from the store, got"),
-    Case(bug=365, flags="--large-pages", expected_failure="MB from the store, got"),
+    Case(bug=365),
+    Case(bug=365, flags="--large-pages"),
 ]
 RESOURCES = Resources(seconds=110, cores=1, memory_gib=2)
 

@@ -12,7 +12,7 @@ from support.cluster import import_database
 from support.cold_tenant import SLOW_FILL_FLAGS, build_series
 from support.store import list_keys
 
-CASES = [Case(bug=374, expected_failure="got STREAM_EXPIRED", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=374)]
 RESOURCES = Resources(seconds=70, cores=0.5, memory_gib=1)
 
 ROW_COUNT = 40_000  # one row on each page

@@ -15,6 +15,19 @@ struct Gate {
     ranges: Vec<Option<GetRange>>,
     /// How many of the first ranges are stalled.
     stalled_count: usize,
+    latency: Duration,
+    /// A copy of one of these is a hedge, which `usage` leaves out.
+    delayed_reads: Vec<(Path, Option<GetRange>)>,
+    usage: StoreUsage,
+}
+
+/// Counts the reads that have a latency.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreUsage {
+    /// The length of the longest chain of reads, each of which began after the previous one had ended.
+    pub round_trip_count: u32,
+    pub request_count: usize,
+    pub byte_count: u64,
 }
 
 #[derive(Debug, Default)]
@@ -23,12 +36,49 @@ pub struct GatedStore {
     gate: watch::Sender<Gate>,
 }
 
+fn get_length(range: &Option<GetRange>) -> u64 {
+    match range {
+        Some(GetRange::Bounded(range)) => range.end - range.start,
+        _ => 0,
+    }
+}
+
 impl GatedStore {
     /// Restarts the count, and stalls every read of the next `stalled_count` ranges until `release_ranges`.
     pub fn stall_next_ranges(&self, stalled_count: usize) {
         self.gate.send_replace(Gate {
-            ranges: Vec::new(),
             stalled_count,
+            ..Gate::default()
+        });
+    }
+
+    /// Restarts the counts, and delays every read by `latency`.
+    pub fn restart_with_latency(&self, latency: Duration) {
+        self.gate.send_replace(Gate {
+            latency,
+            ..Gate::default()
+        });
+    }
+
+    pub fn get_usage(&self) -> StoreUsage {
+        self.gate.borrow().usage
+    }
+
+    async fn delay_read(&self, read: (Path, Option<GetRange>), latency: Duration) {
+        let round_trip_count = self.get_usage().round_trip_count + 1;
+        self.gate.send_if_modified(|gate| {
+            if !gate.delayed_reads.contains(&read) {
+                gate.delayed_reads.push(read.clone());
+                gate.usage.request_count += 1;
+                gate.usage.byte_count += get_length(&read.1);
+            }
+            false
+        });
+        tokio::time::sleep(latency).await;
+        self.gate.send_if_modified(|gate| {
+            gate.delayed_reads.retain(|other| *other != read);
+            gate.usage.round_trip_count = gate.usage.round_trip_count.max(round_trip_count);
+            false
         });
     }
 
@@ -52,10 +102,6 @@ impl GatedStore {
     }
 
     pub fn count_bytes(&self) -> u64 {
-        let get_length = |range: &Option<GetRange>| match range {
-            Some(GetRange::Bounded(range)) => range.end - range.start,
-            _ => 0,
-        };
         self.gate.borrow().ranges.iter().map(get_length).sum()
     }
 
@@ -82,6 +128,11 @@ impl ObjectStore for GatedStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         // A volume reads its manifest again on a timer.
         if options.range.is_none() && path.filename() == Some("manifest") {
+            return self.objects.get_opts(path, options).await;
+        }
+        let latency = self.gate.borrow().latency;
+        if !latency.is_zero() {
+            (self.delay_read((path.clone(), options.range.clone()), latency)).await;
             return self.objects.get_opts(path, options).await;
         }
         self.gate.send_modify(|gate| {

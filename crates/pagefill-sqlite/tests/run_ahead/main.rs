@@ -5,8 +5,12 @@ mod first_round;
 mod gated_store;
 mod limits;
 mod prediction;
+mod scan_search;
 mod sketches;
 mod stops;
+#[allow(dead_code)]
+#[path = "../../../pagefill-storage/tests/storage/support.rs"]
+mod support;
 mod writers;
 
 use std::{path::Path, sync::Arc};
@@ -15,8 +19,8 @@ use gated_store::GatedStore;
 use pagefill_hrana::{Stmt, StreamRequest, Value};
 use pagefill_sql::{Access, Limits, Session};
 use pagefill_sqlite::{Database, DatabaseOptions, Execution, Workload, WriteAccess};
-use pagefill_storage::{Log, TenantBucket, block_on, import_database, run_blocking};
-use pagefill_store::{Priority, Store, Tuning};
+use pagefill_storage::{block_on, import_database, run_blocking};
+use pagefill_store::{Store, Tuning};
 use pagefill_volume::{BackgroundLimits, Volume};
 use tempfile::TempDir;
 
@@ -107,21 +111,20 @@ impl Fixture {
         is_run_ahead_disabled: bool,
         limits: Arc<BackgroundLimits>,
     ) -> Arc<Database> {
-        let log = Log::open(
-            TenantBucket::new(&self.store, &"shop".parse().unwrap()),
-            Priority::Urgent,
-        )
-        .await
-        .unwrap();
-        let volume = Volume::open(
+        let volume = self.open_volume(limits).await;
+        volume.maintain_working_set().await.unwrap();
+        create_database(volume, is_run_ahead_disabled)
+    }
+
+    async fn open_volume(&self, limits: Arc<BackgroundLimits>) -> Arc<Volume> {
+        let log = support::open_log(&self.store, "shop").await.unwrap();
+        Volume::open(
             tempfile::tempdir_in(&self.directory).unwrap().keep(),
             log.into(),
             limits,
         )
         .await
-        .unwrap();
-        volume.maintain_working_set().await.unwrap();
-        create_database(volume, is_run_ahead_disabled)
+        .unwrap()
     }
 
     /// Executes `statements` on a new standby, checks the results, and returns the pages that it fetched.

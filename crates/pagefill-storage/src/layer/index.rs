@@ -24,11 +24,15 @@ const MAX_BOUNDARY_PROBE_COUNT: usize = 1024;
 const PAGES_PER_PLANNING_BATCH: usize = 1 << 14;
 /// The size of a bulk read: small enough that it never holds a link for long.
 const BULK_READ_BYTES: u64 = 1 << 20;
+const SAMPLE_PAGE_COUNT: usize = 8;
 
+#[derive(Default)]
 pub struct BulkRead {
     pub range: Range<u64>,
     /// No requested page of the read has a lower number.
     pub min_page_number: PageNumber,
+    /// Some of the requested pages that the read holds.
+    pub sample_pages: [PageNumber; SAMPLE_PAGE_COUNT],
 }
 
 impl Layer {
@@ -66,7 +70,7 @@ impl Layer {
         Ok((first_number..).zip(blocks).collect())
     }
 
-    /// Returns the frames that hold `pages`, which must be in this layer and ascending.
+    /// Returns the frame of each of `pages`, which must be in this layer and ascending.
     /// The index blocks that are not local are read in one round of requests.
     pub async fn locate_pages(
         &self,
@@ -74,6 +78,7 @@ impl Layer {
         priority: Priority,
     ) -> Result<Vec<Range<u64>>, StorageError> {
         let mut frames = Vec::with_capacity(pages.len());
+        let mut boot_frames = Vec::new();
         let mut ranks = Vec::with_capacity(pages.len());
         let mut cursor: Option<(PageNumber, u64)> = None;
         for &page_number in pages {
@@ -83,7 +88,7 @@ impl Layer {
             };
             cursor = Some((page_number, rank));
             match self.boot_frames.get(&page_number) {
-                Some(frame) => frames.push(frame.clone()),
+                Some(frame) => boot_frames.push((ranks.len() + boot_frames.len(), frame.clone())),
                 None => ranks.push(rank),
             }
         }
@@ -115,6 +120,9 @@ impl Layer {
             for rank in ranks {
                 frames.push(block.get_frame_range(*rank, self.get_frame_range().end)?);
             }
+        }
+        for (index, frame) in boot_frames {
+            frames.insert(index, frame);
         }
         Ok(frames)
     }
@@ -184,8 +192,8 @@ impl Layer {
         self.bucket.store.set_fill_rank(&key, rank);
     }
 
-    /// Like `plan_bulk_reads`, with a lower bound on the page numbers of each read.
-    pub(crate) async fn locate_bulk_reads(
+    /// Like `plan_bulk_reads`, with a lower bound on the page numbers of each read, and a sample of them.
+    pub async fn locate_bulk_reads(
         &self,
         pages: &RoaringBitmap,
         priority: Priority,
@@ -202,7 +210,7 @@ impl Layer {
         });
         let locate_batch = |batch: Vec<PageNumber>| async move {
             let frames = self.locate_pages(&batch, priority).await?;
-            Ok::<_, StorageError>((batch[0], frames))
+            Ok::<_, StorageError>((batch, frames))
         };
         let concurrency = if self.is_index_local() {
             1
@@ -214,8 +222,9 @@ impl Layer {
             .buffer_unordered(concurrency)
             .boxed();
         let mut reads = BTreeMap::new();
-        while let Some((min_page_number, frames)) = located.try_next().await? {
-            for frame in frames {
+        while let Some((batch, frames)) = located.try_next().await? {
+            let min_page_number = batch[0];
+            for (page_number, frame) in batch.into_iter().zip(frames) {
                 // The index lies between the other frames and the boot frames, so no read spans both.
                 let key = (
                     frame.start >= self.index.range.end,
@@ -224,7 +233,10 @@ impl Layer {
                 let read = reads.entry(key).or_insert(BulkRead {
                     range: frame.clone(),
                     min_page_number,
+                    sample_pages: [page_number; SAMPLE_PAGE_COUNT],
                 });
+                let sample_index = frame.start * SAMPLE_PAGE_COUNT as u64 / BULK_READ_BYTES;
+                read.sample_pages[sample_index as usize % SAMPLE_PAGE_COUNT] = page_number;
                 read.range = read.range.start.min(frame.start)..read.range.end.max(frame.end);
                 read.min_page_number = read.min_page_number.min(min_page_number);
             }

@@ -86,6 +86,35 @@ async fn follower_survives_collection_at_retention_zero() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fill_that_meets_a_collected_layer_expires_no_reader() {
+    for begins_after_merge in [true, false] {
+        let mut owner = create_owner(30_000).await;
+        let server = Server::start_owner(&mut owner, &Disk::new()).await;
+        let mut fill = Box::pin(server.volume.fill());
+        assert!(timeout(LATENCY / 5, &mut fill).await.is_err());
+        let commit = async |owner: &mut Owner| {
+            let pages = owner.get_pages();
+            let write = pages.generate_write(1, pages.count_pages());
+            server.commit(owner, &write).await;
+        };
+        let mut snapshot = server.volume.begin_snapshot();
+        commit(&mut owner).await;
+        owner.rewrite_backup().await;
+        if begins_after_merge {
+            snapshot = server.volume.begin_snapshot();
+        }
+        commit(&mut owner).await;
+        // Only a reader from before the merge delays the fill.
+        let result = timeout(Duration::from_secs(60), &mut fill).await;
+        assert_eq!(result.map(Result::unwrap).is_ok(), begins_after_merge);
+        let page = server.read_page(&snapshot, 1).await;
+        assert_eq!(page.unwrap(), owner.states[&snapshot.txid].0[0]);
+        drop((snapshot, fill));
+        server.check_filled_file(&owner).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn page_of_a_lost_layer_is_an_error_and_the_file_stays_incomplete() {
     let mut owner = create_owner(5000).await;
     let server = Server::start_owner(&mut owner, &Disk::new()).await;
