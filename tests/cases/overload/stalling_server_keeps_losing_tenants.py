@@ -22,7 +22,7 @@ from support.traffic import (
     wait_for_servers,
 )
 
-CASES = [Case(bug=367, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine")]
+CASES = [Case(bug=367, excluded="It measures rates, and needs a quiet machine")]
 RESOURCES = Resources(seconds=70, cores=1, memory_gib=2)
 
 TENANTS = [f"t{index}" for index in range(240)]

@@ -1,6 +1,7 @@
 //! Measures this server's load.
 
 use std::{
+    collections::HashMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -69,7 +70,7 @@ impl Balancer {
             available_bytes: BackgroundLimits::measure_fill_space(&self.process.options.data_dir),
             ..Load::default()
         };
-        let mut has_disk_error = false;
+        let (mut has_disk_error, mut rack_standby_counts) = (false, HashMap::new());
         let (mut owned_count, mut standby_count, mut missing_page_count) = (0u64, 0u64, 0);
         for replica in self.replicas.list_replicas() {
             let (owner, size) = (replica.get_owner(), replica.get_size());
@@ -89,6 +90,9 @@ impl Balancer {
             if is_standby {
                 load.standby_count += 1;
                 load.standby_bytes += size;
+                if let Some(owner) = replica.get_route().get_owner() {
+                    *rack_standby_counts.entry(owner.rack.clone()).or_default() += 1;
+                }
             }
         }
         for (tenant, _) in incoming.into_values() {
@@ -104,11 +108,20 @@ impl Balancer {
         metrics::gauge!("pagefill_standby_tenants").set(standby_count as f64);
         metrics::gauge!("pagefill_missing_pages").set(missing_page_count as f64);
         *self.load.lock() = load;
+        *self.rack_standby_counts.lock() = rack_standby_counts;
         load
     }
 
-    /// Returns the answer to a ping, or `None` if this server is stalled. It takes no tenant's lock.
-    pub fn report_load(&self) -> Option<Load> {
+    /// Returns how many tenants this server would inherit from the rack of the incarnation `member`.
+    fn count_rack_standbys(&self, member: u64) -> Option<u32> {
+        let members = self.registry.get_members();
+        let rack = &(members.iter().find(|other| other.incarnation == member)?).rack;
+        Some(*self.rack_standby_counts.lock().get(rack).unwrap_or(&0))
+    }
+
+    /// Returns the answer to a ping of the incarnation `sender`, or `None` if this server is stalled.
+    /// It takes no tenant's lock.
+    pub fn report_load(&self, sender: u64) -> Option<Load> {
         self.process.bucket_lease.record_ping();
         let (load, heartbeat_at) = (*self.load.lock(), *self.heartbeat_at.lock());
         let is_running = heartbeat_at.is_none_or(|time| time.elapsed() <= MAX_HEARTBEAT_AGE);
@@ -116,6 +129,8 @@ impl Balancer {
             is_draining: self.process.is_draining(),
             has_store_access: self.process.has_store_access(),
             is_store_unreachable: self.process.is_store_unreachable(),
+            stalls: self.process.stall_history.lock().create_report(),
+            rack_standby_count: self.count_rack_standbys(sender),
             ..load
         })
     }

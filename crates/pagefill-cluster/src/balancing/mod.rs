@@ -5,7 +5,7 @@ pub(crate) mod group_selection;
 mod load;
 mod rebalancing;
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use derive_new::new;
 use parking_lot::Mutex;
@@ -33,6 +33,9 @@ pub(crate) struct Balancer {
     /// What pings report.
     #[new(default)]
     load: Mutex<Load>,
+    /// For each rack, how many of its tenants have this server as their standby.
+    #[new(default)]
+    rack_standby_counts: Mutex<HashMap<String, u32>>,
     /// When a worker thread last ran `run_heartbeat`.
     #[new(default)]
     heartbeat_at: Mutex<Option<Instant>>,

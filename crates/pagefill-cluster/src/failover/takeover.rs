@@ -93,7 +93,7 @@ impl Takeovers {
             self.peers
                 .probe_for_outage(
                     peer,
-                    self.peers.get_takeover_timeout().max(min_timeout),
+                    self.peers.get_peer_takeover_timeout(peer).max(min_timeout),
                     None,
                 )
                 .await

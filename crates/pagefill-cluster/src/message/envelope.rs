@@ -58,6 +58,8 @@ mod tag {
     pub const RETRY_AFTER: u32 = 32;
     pub const STATEMENT_TIMEOUTS: u32 = 70;
     pub const SCHEMA_CHANGES: u32 = 71;
+    pub const STALLS: u32 = 110;
+    pub const RACK_STANDBY_COUNT: u32 = 111;
 }
 
 /// What accompanies a message.
@@ -81,6 +83,15 @@ impl FieldList {
     fn decode_field<T: DeserializeOwned>(&self, tag: u32) -> postcard::Result<Option<T>> {
         let field = self.0.iter().find(|(other, _)| *other == tag);
         (field.map(|(_, bytes)| postcard::from_bytes(bytes))).transpose()
+    }
+
+    /// Adds the fields of a ping reply that the encoding of `Load` lacks.
+    fn with_load_fields(self, response: &Response) -> Self {
+        let Response::Load(load) = response else {
+            return self;
+        };
+        self.with_field(tag::STALLS, Some(load.stalls))
+            .with_field(tag::RACK_STANDBY_COUNT, load.rack_standby_count)
     }
 
     /// Adds the fields of each `TenantStatus` in `response` that its own encoding lacks.
@@ -171,6 +182,7 @@ pub(crate) fn encode_response(result: Result<Response, Rejection>, lease_clock: 
     let list = FieldList::default()
         .with_field(tag::RETRY_AFTER, retry_after)
         .with_status_fields(&response)
+        .with_load_fields(&response)
         .with_field(tag::LEASE_CLOCK, Some(lease_clock))
         .with_field(tag::ERROR_CAUSE, cause);
     encode_message(&(Ok::<_, Rejection>(response), list))
@@ -193,6 +205,10 @@ pub(crate) fn decode_response(
     if let Response::Reply(Reply::Tenants(statuses)) = &mut response {
         list.decode_status_fields(statuses)?;
     }
+    if let Response::Load(load) = &mut response {
+        load.stalls = list.decode_field(tag::STALLS)?.unwrap_or_default();
+        load.rack_standby_count = list.decode_field(tag::RACK_STANDBY_COUNT)?;
+    }
     Ok((Ok(response), list.decode_field(tag::LEASE_CLOCK)?))
 }
 
@@ -201,7 +217,10 @@ mod tests {
     use pagefill_format::RequestId;
 
     use super::*;
-    use crate::error::{ErrorCause, ErrorKind, RequestError};
+    use crate::{
+        error::{ErrorCause, ErrorKind, RequestError},
+        placement::Load,
+    };
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -246,6 +265,27 @@ mod tests {
             .with_field(tag::LEASE_CLOCK, Some(SECOND));
         let error = decode_error(&encode_message(&(Ok::<_, Rejection>(response), list)));
         assert_eq!((error.kind, error.cause), (ErrorKind::Overloaded, None));
+    }
+
+    #[test]
+    fn ping_reply_carries_stalls_and_standby_count_outside_the_load() {
+        let mut load = Load {
+            rack_standby_count: Some(7),
+            ..Load::default()
+        };
+        load.stalls.recurring_stall = SECOND;
+        assert_eq!(encode_message(&load), encode_message(&Load::default()));
+        let without_fields = (
+            Ok::<_, Rejection>(Response::Load(load)),
+            FieldList::default(),
+        );
+        for (bytes, expected) in [
+            (encode_response(Ok(Response::Load(load)), SECOND), load),
+            (encode_message(&without_fields), Load::default()),
+        ] {
+            let (result, _) = decode_response(&bytes).unwrap();
+            assert!(matches!(result, Ok(Response::Load(actual)) if actual == expected));
+        }
     }
 
     #[test]

@@ -264,8 +264,8 @@ impl Node {
 }
 
 impl Dispatcher for Node {
-    fn report_load(&self) -> Option<Load> {
-        self.balancer.report_load()
+    fn report_load(&self, sender: u64) -> Option<Load> {
+        self.balancer.report_load(sender)
     }
 
     fn spawn_handler(

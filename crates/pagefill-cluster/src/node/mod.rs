@@ -138,6 +138,11 @@ impl Node {
             path: options.data_dir.clone(),
             cause: error.to_string(),
         })?;
+        {
+            let runtime = node.peers.transport.get_control_runtime();
+            let _context = runtime.enter();
+            node.process.spawn(node.process.clone().run_stall_probe());
+        }
         let watch =
             SlowServerWatch::new(node.process.clone(), node.peers.clone(), node.drain.clone());
         node.process.spawn(watch.run_checks());

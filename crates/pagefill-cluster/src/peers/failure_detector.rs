@@ -20,6 +20,10 @@ const MAX_JITTER: Duration = Duration::from_millis(250);
 /// One stall raises the margin to this at most. A write fetches its pages meanwhile, so it loses little.
 const MAX_SINGLE_STALL_JITTER: Duration = Duration::from_millis(40);
 const JITTER_HALF_LIFE: Duration = Duration::from_secs(10);
+/// A peer's takeover timeout is at least this multiple of its recurring stall, since its next stall
+/// may be longer, and a reply also passes other threads of its machine.
+const STALL_TIMEOUT_FACTOR: u32 = 3;
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause after a refused connection is a quarter of the time since the peer failed, up to this.
 const MAX_REFUSAL_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -122,6 +126,13 @@ impl FailureDetector {
     /// Returns the reply delay that justifies a takeover.
     pub fn get_takeover_timeout(&self, now: Instant) -> Duration {
         MIN_TAKEOVER_TIMEOUT + self.get_jitter_margin(now)
+    }
+
+    /// Like `get_takeover_timeout`, but longer if `peer` has reported recurring stalls.
+    pub fn get_peer_takeover_timeout(&self, peer: u64, now: Instant) -> Duration {
+        let stalls = self.get_health(peer).load.unwrap_or_default().stalls;
+        let stall_timeout = stalls.recurring_stall.saturating_mul(STALL_TIMEOUT_FACTOR);
+        (self.get_takeover_timeout(now)).max(stall_timeout.min(MAX_STALL_TIMEOUT))
     }
 
     /// Returns whether to send a ping: none is in flight, and none started less than `max_age` ago.
@@ -273,6 +284,18 @@ mod tests {
         assert!(!detector.record_unresponsive_duration(PEER, 43 * MILLISECOND, now));
         let later = now + JITTER_HALF_LIFE;
         assert_eq!(detector.get_takeover_timeout(later), 65 * MILLISECOND);
+    }
+
+    #[test]
+    fn reported_stalls_raise_only_the_takeover_timeout_of_their_peer() {
+        let (mut detector, now) = (FailureDetector::default(), Instant::now());
+        for (stall_ms, expected_ms) in [(15, 45), (120, 360), (9000, 1000), (0, 45)] {
+            let mut load = Load::default();
+            load.stalls.recurring_stall = stall_ms * MILLISECOND;
+            detector.record_reply(PEER, load, Duration::ZERO, now);
+            let get_timeout = |peer| detector.get_peer_takeover_timeout(peer, now).as_millis();
+            assert_eq!([PEER, PEER + 1].map(get_timeout), [expected_ms, 45]);
+        }
     }
 
     #[test]

@@ -41,8 +41,8 @@ impl RequestContext {
 
 /// The layers above `Peers`, which answer the other messages.
 pub(crate) trait Dispatcher: Send + Sync {
-    /// Returns the answer to a ping, or `None` if this server is stalled.
-    fn report_load(&self) -> Option<Load>;
+    /// Returns the answer to a ping of the incarnation `sender`, or `None` if this server is stalled.
+    fn report_load(&self, sender: u64) -> Option<Load>;
 
     /// A handler is a task of its own, so that no caller can cancel it halfway.
     fn spawn_handler(
@@ -166,7 +166,9 @@ impl Peers {
         let dispatcher = (self.dispatcher.upgrade()).ok_or(Rejection::WrongIncarnation)?;
         Ok(match message {
             Message::Ping => {
-                let mut load = dispatcher.report_load().ok_or(Rejection::Stalled)?;
+                let mut load = dispatcher
+                    .report_load(arrival.sender)
+                    .ok_or(Rejection::Stalled)?;
                 // It must answer, or a duplicate would take its node id, but no group may choose it.
                 load.is_store_unreachable |= !self.process.joined.is_cancelled()
                     && self.process.started_at.elapsed() > JOIN_TIMEOUT;

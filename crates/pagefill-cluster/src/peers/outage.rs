@@ -1,27 +1,29 @@
 //! Tells a peer's outage from a delay, by pinging other servers at the same time.
 //!
 //! A missing reply counts only while a host in another rack answers: otherwise this server's own link, or
-//! the whole network, may be slow. Hosts stall independently, so if another host of the peer's rack
-//! becomes unresponsive with it, the rack is lost, and there is no need to wait out the network's jitter.
+//! the whole network, may be slow. Hosts stall independently, so if all sampled hosts of the peer's rack
+//! are unresponsive with it, the rack is lost, and there is no need to wait out the network's jitter.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{collections::HashSet, future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagefill_format::NodeIdentity;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     peers::{Peers, failure_detector::FAILURE_TIMEOUT},
     placement::{
-        Liveness, Load,
+        Liveness, Load, are_partners,
         domains::{find_shared_domain, is_same_rack},
     },
     transport::PING_TIMEOUT,
 };
 
 const RACK_FAILURE_TIMEOUT: Duration = Duration::from_millis(30);
-/// How many other hosts are asked, in the rack and outside it.
+/// How many hosts of other racks are asked.
 const SAMPLED_HOST_COUNT: usize = 2;
+/// How many other hosts of the rack are asked. Where hosts often stall, fewer would stall together by chance.
+const SAMPLED_NEIGHBOUR_COUNT: usize = 3;
 
 fn get_host(server: &NodeIdentity) -> &str {
     (server.address.rsplit_once(':')).map_or(&server.address, |(host, _)| host)
@@ -53,17 +55,29 @@ impl Peers {
             Duration::MAX => self.get_failure_duration(member) < FAILURE_TIMEOUT,
             unresponsive_duration => unresponsive_duration < FAILURE_TIMEOUT,
         };
-        let neighbours = others
-            .clone()
-            .filter(|member| is_same_rack(member, peer) && is_recent(member));
+        let mut neighbours: Vec<_> = (others.clone())
+            .filter(|member| is_same_rack(member, peer) && is_recent(member))
+            .collect();
+        // A ping is also late if it needs a new connection, or if its receiver stalls often.
+        neighbours.sort_by_cached_key(|member| {
+            (self.get_load(member)).map_or(Duration::MAX, |load| load.stalls.mean_delay)
+        });
+        let mut hosts = HashSet::new();
+        neighbours.retain(|member| {
+            hosts.len() < SAMPLED_NEIGHBOUR_COUNT && hosts.insert(get_host(member))
+        });
         let mut sample = Sample {
-            neighbours: neighbours.take(SAMPLED_HOST_COUNT).collect(),
+            neighbours,
             controls: Vec::new(),
         };
         let mut candidates: Vec<_> = others
             .filter(|member| !is_same_rack(member, peer))
             .collect();
-        candidates.sort_by_cached_key(|member| find_shared_domain(member, peer));
+        // A partner has an open connection.
+        candidates.sort_by_cached_key(|member| {
+            let is_partner = are_partners(&self.process.identity, member, members.len());
+            (find_shared_domain(member, peer), !is_partner)
+        });
         for member in candidates {
             if sample.controls.len() < SAMPLED_HOST_COUNT
                 && !(sample.controls.iter()).any(|control| is_same_rack(control, member))
@@ -76,19 +90,16 @@ impl Peers {
         sample
     }
 
-    /// Returns whether the ping of any of `servers` has the expected outcome within `threshold`.
-    async fn has_ping_outcome(
+    /// Returns whether any of `servers` answers a ping within `threshold`.
+    async fn has_ping_reply(
         self: &Arc<Self>,
         servers: &[&NodeIdentity],
         threshold: Duration,
-        is_answer_expected: bool,
     ) -> bool {
         let pings: FuturesUnordered<_> = (servers.iter())
             .map(|server| self.probe(server, threshold))
             .collect();
-        pings
-            .any(async |load| load.is_some() == is_answer_expected)
-            .await
+        pings.any(async |load| load.is_some()).await
     }
 
     /// Returns once `peer` has been unresponsive for `threshold`, or for 30 ms together with its rack,
@@ -104,17 +115,26 @@ impl Peers {
         let wait_for_control = async {
             let started_at = Instant::now();
             let limit = FAILURE_TIMEOUT + self.get_jitter_margin();
-            if self.has_ping_outcome(&sample.controls, limit, true).await {
+            if self.has_ping_reply(&sample.controls, limit).await {
                 sleep(started_at.elapsed()).await;
             }
         };
         let has_rack_failed = async {
-            let (load, is_neighbour_unresponsive) = tokio::join!(
-                biased;
-                self.probe(peer, RACK_FAILURE_TIMEOUT),
-                self.has_ping_outcome(&sample.neighbours, RACK_FAILURE_TIMEOUT, false),
-            );
-            load.is_none() && is_neighbour_unresponsive && !sample.controls.is_empty()
+            while !sample.neighbours.is_empty() && !sample.controls.is_empty() {
+                let next_round_at = Instant::now() + RACK_FAILURE_TIMEOUT;
+                let (load, has_live_neighbour, has_live_control) = tokio::join!(
+                    biased;
+                    self.probe(peer, RACK_FAILURE_TIMEOUT),
+                    self.has_ping_reply(&sample.neighbours, RACK_FAILURE_TIMEOUT),
+                    self.has_ping_reply(&sample.controls, RACK_FAILURE_TIMEOUT),
+                );
+                if load.is_some() || (has_live_control && !has_live_neighbour) {
+                    return load.is_none();
+                }
+                // The hosts of a rack may fail some milliseconds apart.
+                sleep_until(next_round_at).await;
+            }
+            false
         };
         let wait_until_unresponsive = async {
             tokio::select! {

@@ -119,6 +119,11 @@ impl Peers {
         (self.detection.lock().detector).get_takeover_timeout(Instant::now())
     }
 
+    /// Like `get_takeover_timeout`, but longer if `peer` has reported recurring stalls.
+    pub fn get_peer_takeover_timeout(&self, peer: &NodeIdentity) -> Duration {
+        (self.detection.lock().detector).get_peer_takeover_timeout(peer.incarnation, Instant::now())
+    }
+
     /// Returns for how long every ping of `peer` has failed.
     pub fn get_failure_duration(&self, peer: &NodeIdentity) -> Duration {
         (self.get_health(peer).failing_since).map_or(Duration::ZERO, |since| since.elapsed())
@@ -302,7 +307,7 @@ impl Peers {
     /// Pings `peer` now. Returns its load, or `None` if the ping fails or meets `threshold` without a reply.
     pub async fn probe(self: &Arc<Self>, peer: &NodeIdentity, threshold: Duration) -> Option<Load> {
         if *peer == self.process.identity {
-            return self.dispatcher.upgrade()?.report_load();
+            return self.dispatcher.upgrade()?.report_load(peer.incarnation);
         }
         let mut health = self.watch_health(peer);
         let start = *health.borrow();

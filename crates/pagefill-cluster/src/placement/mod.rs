@@ -6,7 +6,7 @@
 pub mod domains;
 pub mod slowness;
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use pagefill_format::{NodeIdentity, Ownership, TenantName};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,21 @@ pub struct Load {
     pub missing_bytes: u64,
     /// The disk space that fills may use, including that of files which are about to be trimmed.
     pub available_bytes: u64,
+    /// A tagged field of a ping reply. Without one, the server counts as never stalling.
+    #[serde(skip)]
+    pub stalls: StallReport,
+    /// A tagged field of a ping reply: how many tenants the server would inherit from the rack of the
+    /// ping's sender.
+    #[serde(skip)]
+    pub rack_standby_count: Option<u32>,
+}
+
+/// How late a server's timers were in the last minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StallReport {
+    /// The longest delay that was reached in two different periods of about 5 s.
+    pub recurring_stall: Duration,
+    pub mean_delay: Duration,
 }
 
 impl Load {

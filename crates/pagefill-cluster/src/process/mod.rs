@@ -4,6 +4,7 @@ pub(crate) mod bucket_lease;
 pub(crate) mod data_directory;
 pub(crate) mod repair_budget;
 pub(crate) mod speed_probe;
+mod stall_probe;
 
 use std::{
     path::PathBuf,
@@ -23,7 +24,10 @@ use crate::{
     error::StartError,
     options::NodeOptions,
     placement::domains::format_location,
-    process::{bucket_lease::BucketLease, repair_budget::RepairBudget, speed_probe::SpeedProbe},
+    process::{
+        bucket_lease::BucketLease, repair_budget::RepairBudget, speed_probe::SpeedProbe,
+        stall_probe::StallHistory,
+    },
 };
 
 pub(crate) struct Process {
@@ -33,6 +37,7 @@ pub(crate) struct Process {
     pub bucket_lease: BucketLease,
     pub repair_budget: RepairBudget,
     pub speed_probe: SpeedProbe,
+    pub stall_history: parking_lot::Mutex<StallHistory>,
     /// While set, this server acts as a draining one.
     pub is_slow: AtomicBool,
     /// A drain has succeeded, so the disk may be discarded at any time, and counts for no commit.
@@ -59,6 +64,7 @@ impl Process {
             store,
             repair_budget: RepairBudget::default(),
             speed_probe: SpeedProbe::default(),
+            stall_history: Default::default(),
             is_slow: false.into(),
             is_drained: false.into(),
             started_at: Instant::now(),

@@ -180,7 +180,7 @@ impl Follower {
             .call(owner, TenantRequest::GetRoute.address(&replica.tenant));
         replica.probe_log().await.is_ok()
             && !matches!(
-                timeout(self.peers.get_takeover_timeout(), call).await,
+                timeout(self.peers.get_peer_takeover_timeout(owner), call).await,
                 Ok(Ok(_))
             )
     }

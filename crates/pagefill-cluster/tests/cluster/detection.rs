@@ -16,7 +16,7 @@ const INSERT: &str = "INSERT INTO item VALUES (0)";
 const MILLISECOND: Duration = Duration::from_millis(1);
 const STORE_DELAY: Duration = Duration::from_millis(40);
 
-/// Four racks of two servers, and one tenant with a whole group.
+/// Four racks, of two servers by default, and one tenant with a whole group.
 struct Fixture {
     network: Arc<Network>,
     nodes: BTreeMap<String, Arc<Node>>,
@@ -28,9 +28,14 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_with_racks(2, Network::default()).await
+    }
+
+    async fn start_with_racks(rack_size: usize, network: Network) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let (network, mut nodes) = (Arc::new(Network::default()), BTreeMap::new());
-        for id in (0..8).map(|index| format!("{}.{}", index / 2, index % 2)) {
+        let (network, mut nodes) = (Arc::new(network), BTreeMap::new());
+        for index in 0..4 * rack_size {
+            let id = format!("{}.{}", index / rack_size, index % rack_size);
             let node = network.start_node(directory.path(), &id, Default::default());
             nodes.insert(id.clone(), node.await.unwrap());
         }
@@ -132,6 +137,34 @@ async fn unresponsive_rack_is_replaced_sooner_than_an_unresponsive_server() {
     let router = fixture.silence_racks(&[&fixture.owner]);
     let duration = fixture.time_statement(router, INSERT).await;
     assert!(duration < Duration::from_millis(45), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rack_has_failed_only_once_all_sampled_hosts_are_unresponsive() {
+    for has_late_failure in [false, true] {
+        let network = Network::default();
+        *network.takeover_timeout.lock() = Some(Duration::from_secs(1));
+        let fixture = Fixture::start_with_racks(4, network).await;
+        let is_neighbour = |id: &&String| id[..1] == fixture.owner[..1] && **id != fixture.owner;
+        let neighbours = Vec::from_iter(fixture.nodes.keys().filter(is_neighbour));
+        for id in [&fixture.owner, neighbours[0], neighbours[1]] {
+            fixture.stall_server(id, 300 * MILLISECOND);
+        }
+        let fail_last_host = async {
+            sleep(20 * MILLISECOND).await;
+            if has_late_failure {
+                fixture.stall_server(neighbours[2], 280 * MILLISECOND);
+            }
+        };
+        let write = fixture.time_statement(&fixture.nodes[&fixture.standby], INSERT);
+        let (duration, ()) = tokio::join!(write, fail_last_host);
+        assert_eq!(
+            duration < 100 * MILLISECOND,
+            has_late_failure,
+            "{duration:?}"
+        );
+        assert_eq!(fixture.get_owner().await != fixture.owner, has_late_failure);
+    }
 }
 
 #[tokio::test(start_paused = true)]
