@@ -44,7 +44,7 @@ fn main() {
     let seed = std::env::args()
         .nth(1)
         .map_or(0, |text| text.parse().expect("SEED is an integer"));
-    let mut fleet = Fleet::generate(seed);
+    let mut fleet = Fleet::generate(seed, 1);
     println!("Each range is the lowest and highest server, divided by the mean.");
     print_balance(&fleet, "created", Rebalancing::default());
     print_rebalancing(&mut fleet);

@@ -26,7 +26,7 @@ pub(crate) struct GroupSelector {
 
 impl GroupSelector {
     /// Returns at once the peers for a tenant that this server owns, from the last pings.
-    /// Each server of `kept` keeps its role unless it is dead, draining or no member.
+    /// Each server of `kept` stays in the group unless it is dead, draining or no member.
     pub fn choose_group(
         &self,
         tenant: &TenantName,
@@ -53,7 +53,7 @@ impl GroupSelector {
     ) -> GroupPeers {
         let mut confirmed: Vec<_> = kept.iter().cloned().collect();
         let mut group = self.choose_group(tenant, tenant_bytes, kept);
-        for _ in 0..MAX_ROUND_COUNT {
+        for round_index in 0..MAX_ROUND_COUNT {
             let unconfirmed: Vec<_> = (group.iter())
                 .filter(|member| !confirmed.contains(member))
                 .collect();
@@ -66,6 +66,10 @@ impl GroupSelector {
             };
             let answered = join_all(unconfirmed.into_iter().map(probe)).await;
             confirmed.extend(answered.into_iter().flatten());
+            // Each fresh load may change the choice, which must not use up the rounds.
+            if round_index > 0 && group.iter().all(|member| confirmed.contains(member)) {
+                break;
+            }
             group = self.choose_group(tenant, tenant_bytes, kept);
         }
         let keep_confirmed = |role: Option<_>| role.filter(|member| confirmed.contains(member));

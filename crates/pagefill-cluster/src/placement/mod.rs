@@ -16,10 +16,12 @@ use crate::placement::domains::{
     GroupSpread, SharedDomain, count_zones, find_shared_domain, is_same_rack, parse_location,
 };
 
-/// How many members are compared for a standby, and how many hold each tenant's route.
+/// How many members hold each tenant's route.
 pub const CHOICE_COUNT: usize = 3;
 /// A cell has from this many to twice this many servers, on average.
 const MIN_CELL_SIZE: usize = 8;
+/// A server stalls if the mean delay of its timers exceeds twice the partners' median by this.
+const STALL_DELAY_MARGIN: Duration = Duration::from_millis(2);
 /// A server above the mean cost by this factor gives tenants to any server below the mean.
 const OVERLOAD_RATIO: f64 = 1.2;
 /// A server below the mean cost by this factor takes tenants from any server above the mean.
@@ -67,11 +69,6 @@ impl Load {
         (self.owned_bytes)
             .saturating_add(self.owned_count.saturating_mul(TENANT_COST))
             .saturating_add(self.requests_per_second.saturating_mul(REQUEST_RATE_COST))
-    }
-
-    /// Returns the cost if the server inherited all the tenants for which it is the standby.
-    fn get_potential_cost(&self) -> u64 {
-        self.get_owned_cost() + self.standby_bytes + self.standby_count * TENANT_COST
     }
 
     /// Returns the disk space that is left once the fills are complete.
@@ -164,12 +161,52 @@ impl GroupPeers {
     }
 }
 
+/// Returns the value that `percent` of `values` do not exceed, or the default if there are none.
+fn find_percentile<T: Ord + Copy + Default>(mut values: Vec<T>, percent: usize) -> T {
+    match (values.len() * percent).div_ceil(100).checked_sub(1) {
+        Some(index) => *values.select_nth_unstable(index).1,
+        None => T::default(),
+    }
+}
+
+/// What an owner's partners show to be usual. The limits are relative, so most servers are within them.
+struct PartnerLimits {
+    max_mean_delay: Duration,
+    /// Servers up to this count are equally good standbys. If the lowest count won, all owners would
+    /// choose the same few on their stale loads, such as those that have just returned.
+    max_rack_standby_count: u32,
+}
+
+impl PartnerLimits {
+    fn compute(owner: &NodeIdentity, candidates: &[Candidate]) -> Self {
+        let partners = Vec::from_iter(candidates.iter().filter_map(|candidate| {
+            let load = candidate.load?;
+            (candidate.liveness != Liveness::Dead
+                && are_partners(candidate.identity, owner, candidates.len()))
+            .then(|| (find_shared_domain(candidate.identity, owner), load))
+        }));
+        let delays = partners.iter().map(|(_, load)| load.stalls.mean_delay);
+        // Partners in the owner's zone are the standby of none of its rack's tenants.
+        let best_domain = partners.iter().map(|(domain, _)| *domain).min();
+        let counts = (partners.iter())
+            .filter(|(domain, _)| Some(*domain) == best_domain)
+            .filter_map(|(_, load)| load.rack_standby_count);
+        let median_delay = find_percentile(delays.collect(), 50);
+        Self {
+            max_mean_delay: median_delay
+                .saturating_mul(2)
+                .saturating_add(STALL_DELAY_MARGIN),
+            max_rack_standby_count: find_percentile(counts.collect(), 67),
+        }
+    }
+}
+
 /// Fills the roles that are empty in `kept`, or whose server is dead, draining or no member.
-/// A role stays empty only if no other server is eligible.
+/// A role stays empty only if no other server is eligible. The kept witness may become the standby.
 ///
 /// The preferences, strongest first: not suspected, nor its zone; in a rack of its own; in a zone of its own;
-/// for the standby, with disk space to inherit the tenant; a partner of the other members; for the standby, least loaded
-/// of `CHOICE_COUNT`.
+/// for the standby, with disk space to inherit the tenant; a partner of the owner; not stalling; a partner of the
+/// other member; for the standby, inheriting no more from the owner's rack than is usual.
 pub fn choose_group(
     owner: &NodeIdentity,
     tenant: &TenantName,
@@ -221,8 +258,9 @@ pub fn choose_group(
         let is_partner = |other: &&u128| have_common_cell(cells, **other, candidates.len());
         rack_cells.iter().filter(is_partner).count().max(1)
     };
-    let list_best = |other: Option<&NodeIdentity>, is_standby: bool| {
-        let grade_candidate = |candidate: &Candidate| {
+    let limits = PartnerLimits::compute(owner, candidates);
+    let grade_candidate =
+        |candidate: &Candidate, other: Option<&NodeIdentity>, is_standby: bool| {
             let identity = candidate.identity;
             let shared_domains =
                 [Some(owner), other].map(|member| Some(find_shared_domain(identity, member?)));
@@ -233,13 +271,17 @@ pub fn choose_group(
                 shared_domains,
                 is_standby.then(|| candidate.load.map_or(2, grade_disk_space)),
                 !are_partners(identity, owner, candidates.len()),
+                (candidate.load).is_some_and(|load| load.stalls.mean_delay > limits.max_mean_delay),
                 other.is_some_and(|other| !are_partners(identity, other, candidates.len())),
             )
         };
-        let mut graded: Vec<_> = iter_usable()
+    let iter_eligible = || {
+        iter_usable().filter(|candidate| candidate.load.is_none_or(|load| load.has_store_access))
+    };
+    let list_best = |other: Option<&NodeIdentity>, is_standby: bool| {
+        let mut graded: Vec<_> = iter_eligible()
             .filter(|candidate| other.is_none_or(|other| other.id != candidate.identity.id))
-            .filter(|candidate| candidate.load.is_none_or(|load| load.has_store_access))
-            .map(|candidate| (grade_candidate(candidate), candidate))
+            .map(|candidate| (grade_candidate(candidate, other, is_standby), candidate))
             .collect();
         let best_grade = graded.iter().map(|(grade, _)| *grade).min();
         graded.retain(|(grade, _)| Some(*grade) == best_grade);
@@ -255,11 +297,22 @@ pub fn choose_group(
     };
     let kept_witness = keep(&kept.witness).filter(|_| kept.witness != kept.standby);
     let standby = keep(&kept.standby).or_else(|| {
-        let choices = list_best(kept_witness, true).take(CHOICE_COUNT);
-        let get_cost = |choice: &&Candidate| choice.load.unwrap_or_default().get_potential_cost();
-        choices.min_by_key(get_cost).map(|choice| choice.identity)
+        // Any other choice is in the zone of the failed member, which would load all new standbys.
+        let witness = iter_eligible().find(|candidate| {
+            Some(candidate.identity) == kept_witness && limits.max_rack_standby_count > 0
+        });
+        let grade_standby = |choice: &&Candidate| {
+            let count = choice.load.and_then(|load| load.rack_standby_count);
+            let count = count.unwrap_or(0).max(limits.max_rack_standby_count);
+            (grade_candidate(choice, None, true), count)
+        };
+        let choices = witness.into_iter().chain(list_best(kept_witness, true));
+        choices
+            .min_by_key(grade_standby)
+            .map(|choice| choice.identity)
     });
-    let witness = kept_witness.or_else(|| Some(list_best(standby, false).next()?.identity));
+    let witness = (kept_witness.filter(|_| kept_witness != standby))
+        .or_else(|| Some(list_best(standby, false).next()?.identity));
     // A group of two has a standby, since a witness cannot answer reads.
     GroupPeers {
         standby: standby.or(witness).cloned(),

@@ -1,5 +1,7 @@
 //! Single placement decisions.
 
+use std::time::Duration;
+
 use pagefill_cluster::{
     Liveness,
     placement::{
@@ -66,7 +68,9 @@ fn group_keeps_survivors_and_prefers_distinct_racks() {
 
 #[test]
 fn group_avoids_a_server_that_is_failing_or_cannot_inherit_the_tenant() {
-    let changes: [fn(&mut Candidate); 7] = [
+    let changes: [fn(&mut Candidate); 9] = [
+        |candidate| candidate.load.as_mut().unwrap().stalls.mean_delay = Duration::from_millis(3),
+        |candidate| candidate.load.as_mut().unwrap().rack_standby_count = Some(1),
         |candidate| candidate.liveness = Liveness::Suspect,
         |candidate| candidate.liveness = Liveness::Dead,
         |candidate| candidate.load.as_mut().unwrap().is_draining = true,
@@ -76,15 +80,30 @@ fn group_avoids_a_server_that_is_failing_or_cannot_inherit_the_tenant() {
         |candidate| candidate.load = None,
     ];
     for (index, change) in changes.into_iter().enumerate() {
-        // Without the change, `c1` would win as the less loaded.
+        // Without the change, `c1` would win for half of the names.
         let change = |candidate: &mut Candidate| match candidate.identity.id.as_str() {
             "c1" => change(candidate),
-            _ => candidate.load = Some(create_load(500, 0, 100)),
+            _ => candidate.load.as_mut().unwrap().rack_standby_count = Some(0),
         };
         assert_eq!(
             choose_peers("a1 b1 c1 c2", ["-", "b1"], change),
             "c2 b1",
             "change {index}"
+        );
+    }
+}
+
+#[test]
+fn witness_replaces_a_lost_standby_unless_it_would_inherit_more_than_usual() {
+    for (witness_count, expected) in [(5, "b1 c1"), (6, "c1 b1")] {
+        let set_count = |candidate: &mut Candidate| {
+            let is_witness = candidate.identity.id == "b1";
+            let count = if is_witness { witness_count } else { 5 };
+            candidate.load.as_mut().unwrap().rack_standby_count = Some(count);
+        };
+        assert_eq!(
+            choose_peers("a1 b1 b2 b3 c1", ["-", "b1"], set_count),
+            expected
         );
     }
 }

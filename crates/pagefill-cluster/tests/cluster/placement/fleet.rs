@@ -12,6 +12,8 @@ use pagefill_format::{NodeIdentity, TenantName};
 pub const SERVER_COUNT: usize = 600;
 pub const RACK_COUNT: usize = 21;
 pub const TENANT_COUNT: usize = 40_000;
+/// Servers are pinged after this many new tenants, and four times in the repair after a rack's loss.
+const TENANTS_PER_PING: usize = 1500;
 const DISK_BYTES: u64 = 400_000_000_000;
 const MEDIAN_BYTES: f64 = 1e9;
 const LOG_SIZE_DEVIATION: f64 = 1.0;
@@ -30,6 +32,12 @@ pub struct Fleet {
     pub tenants: Vec<Tenant>,
     members: Vec<NodeIdentity>,
     loads: Vec<Load>,
+    /// For each server and rack, how many of the rack's tenants have that server as their standby.
+    rack_standby_counts: Vec<[u32; RACK_COUNT]>,
+    /// Those counts as of the last pings.
+    reported_counts: Vec<[u32; RACK_COUNT]>,
+    /// Every server, the lost ones included.
+    identities: Vec<NodeIdentity>,
 }
 
 #[derive(Debug, Default)]
@@ -53,11 +61,12 @@ pub struct Inheritance {
     pub byte_count: u64,
 }
 
-fn create_identity(index: usize) -> NodeIdentity {
+fn create_identity(index: usize, zone_count: usize) -> NodeIdentity {
+    let rack = index % RACK_COUNT;
     NodeIdentity {
         id: format!("server-{index}"),
         incarnation: index as u64,
-        rack: (index % RACK_COUNT).to_string(),
+        rack: format!("{}/{rack}", rack % zone_count),
         address: String::new(),
     }
 }
@@ -71,11 +80,16 @@ fn generate_size() -> u64 {
 
 impl Fleet {
     /// Creates the tenants one at a time. Their request rates follow Zipf's law.
-    pub fn generate(seed: u64) -> Self {
+    pub fn generate(seed: u64, zone_count: usize) -> Self {
         fastrand::seed(seed);
+        let identities =
+            Vec::from_iter((0..SERVER_COUNT).map(|index| create_identity(index, zone_count)));
         let mut fleet = Self {
             tenants: Vec::new(),
-            members: (0..SERVER_COUNT).map(create_identity).collect(),
+            members: identities.clone(),
+            identities,
+            rack_standby_counts: vec![[0; RACK_COUNT]; SERVER_COUNT],
+            reported_counts: Vec::new(),
             loads: vec![
                 Load {
                     has_store_access: true,
@@ -86,6 +100,9 @@ impl Fleet {
             ],
         };
         for index in 0..TENANT_COUNT {
+            if index % TENANTS_PER_PING == 0 {
+                fleet.report_counts();
+            }
             let name: TenantName = format!("tenant-{seed}-{index}").parse().unwrap();
             let owner = rank_members(&fleet.members, &name)[0].incarnation as usize;
             let requests_per_second = BUSIEST_REQUESTS_PER_SECOND / (index as u64 + 1);
@@ -108,6 +125,10 @@ impl Fleet {
         fleet
     }
 
+    fn report_counts(&mut self) {
+        self.reported_counts = self.rack_standby_counts.clone();
+    }
+
     /// Adds a tenant to the loads of its servers, or with `sign` -1 removes it.
     fn account(&mut self, tenant_index: usize, sign: i64) {
         let Tenant {
@@ -128,6 +149,8 @@ impl Fleet {
         *available_bytes = available_bytes.strict_add_signed(-sign * load.owned_bytes as i64);
         add(&mut self.loads[standby].standby_count, 1);
         add(&mut self.loads[standby].standby_bytes, load.owned_bytes);
+        let count = &mut self.rack_standby_counts[standby][owner % RACK_COUNT];
+        *count = count.strict_add_signed(sign as i32);
     }
 
     fn find_group(
@@ -143,12 +166,17 @@ impl Fleet {
             .map(|identity| Candidate {
                 identity,
                 liveness: Liveness::Alive,
-                load: Some(self.loads[identity.incarnation as usize]),
+                load: Some(Load {
+                    rack_standby_count: Some(
+                        self.reported_counts[identity.incarnation as usize][owner % RACK_COUNT],
+                    ),
+                    ..self.loads[identity.incarnation as usize]
+                }),
             })
             .collect();
-        let [standby, witness] = kept.map(|member| member.map(create_identity));
-        let (owner, kept) = (create_identity(owner), GroupPeers { standby, witness });
-        let group = choose_group(&owner, name, load.owned_bytes, &kept, &candidates);
+        let [standby, witness] = kept.map(|member| Some(self.identities[member?].clone()));
+        let (owner, kept) = (&self.identities[owner], GroupPeers { standby, witness });
+        let group = choose_group(owner, name, load.owned_bytes, &kept, &candidates);
         [group.standby, group.witness].map(|member| member.unwrap().incarnation as usize)
     }
 
@@ -178,7 +206,13 @@ impl Fleet {
         self.members
             .retain(|member| !is_lost(member.incarnation as usize));
         let mut inheritances = vec![Inheritance::default(); SERVER_COUNT];
-        for index in 0..TENANT_COUNT {
+        // The takeovers come first, and all use the pings from before the loss.
+        let (lost_indexes, other_indexes): (Vec<_>, Vec<_>) =
+            (0..TENANT_COUNT).partition(|index| is_lost(self.tenants[*index].owner));
+        for (step, index) in lost_indexes.into_iter().chain(other_indexes).enumerate() {
+            if step % (TENANT_COUNT / 4) == 0 {
+                self.report_counts();
+            }
             let Tenant {
                 load,
                 owner,
@@ -202,7 +236,7 @@ impl Fleet {
 
     /// Brings every server back, with an empty disk.
     pub fn restore_servers(&mut self) {
-        self.members = (0..SERVER_COUNT).map(create_identity).collect();
+        self.members = self.identities.clone();
     }
 
     /// Lets `target` ask a source for a tenant, both chosen on `loads`. Returns the tenant's index.
@@ -239,6 +273,7 @@ impl Fleet {
             .map(|member| member.incarnation as usize)
             .collect();
         for _ in 0..round_count {
+            self.report_counts();
             let loads = self.loads.clone();
             let mean_cost = compute_mean_cost(servers.iter().map(|server| loads[*server]));
             for target in &servers {

@@ -22,7 +22,7 @@ fn assert_groups_span_three_racks(fleet: &Fleet) {
 
 #[test]
 fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
-    let mut fleet = Fleet::generate(0);
+    let mut fleet = Fleet::generate(0, 1);
     assert_groups_span_three_racks(&fleet);
     let total_bytes: u64 = fleet
         .tenants
@@ -79,5 +79,30 @@ fn fleet_stays_balanced_through_the_loss_and_return_of_a_rack() {
         fleet.rebalance(100).move_count < 50,
         "moves do not die down"
     );
+    assert_groups_span_three_racks(&fleet);
+}
+
+#[test]
+fn no_server_inherits_over_twice_the_median_through_six_losses() {
+    let mut fleet = Fleet::generate(0, 3);
+    for rack in 0..6 {
+        let old_standbys = Vec::from_iter(fleet.tenants.iter().map(|tenant| tenant.standby));
+        let inheritances = fleet.lose_rack(rack);
+        let mut counts = Vec::from_iter(inheritances.iter().map(|share| share.tenant_count));
+        counts.retain(|count| *count > 0);
+        counts.sort();
+        let (median, max) = (counts[counts.len() / 2], counts[counts.len() - 1]);
+        let mut load_counts = vec![0; SERVER_COUNT];
+        for (tenant, old_standby) in fleet.tenants.iter().zip(old_standbys) {
+            load_counts[tenant.standby] += usize::from(tenant.standby != old_standby);
+        }
+        let max_load_count = load_counts.into_iter().max().unwrap();
+        let summary = format!(
+            "rack {rack}: {median} inherited at the median, {max} at most; {max_load_count} new standbys at most"
+        );
+        println!("{summary}");
+        assert!(max <= 2 * median && max_load_count <= 75, "{summary}");
+        fleet.restore_servers();
+    }
     assert_groups_span_three_racks(&fleet);
 }
