@@ -37,6 +37,8 @@ const YIELD_DURATION: Duration = Duration::from_millis(400);
 const FAILOVER_BURST_DURATION: Duration = Duration::from_secs(5);
 /// Repeated yields may take this many seconds at once, and then this share of the time.
 const YIELD_BUDGET: (f64, f64) = (2.0, 0.5);
+/// Like `YIELD_BUDGET`, for the time in which fills wait for working sets.
+const FILL_HOLD_BUDGET: (f64, f64) = (10.0, 0.5);
 /// A timer's lateness up to this does not lower the fill's rate below its cap.
 const TIMER_LATENESS: Duration = Duration::from_millis(4);
 /// Raises the target of miss windows while this server has background reads. The queue is then
@@ -146,6 +148,8 @@ struct State {
     next_fill_at: Instant,
     yield_until: Instant,
     yield_seconds: TokenBucket,
+    fill_hold_until: Instant,
+    fill_hold_seconds: TokenBucket,
     /// When this server last learned of a peer's failure.
     failed_at: Option<Instant>,
     /// The `Maintenance` reads that were admitted since the last `Fill` read.
@@ -185,7 +189,7 @@ impl State {
             _ if self.tuning.scheduler_disabled => return None,
             Lane::Read | Lane::Write | Lane::List | Lane::Prefetch => return None,
             Lane::Maintenance => background_at,
-            Lane::Fill => background_at.max(self.next_fill_at),
+            Lane::Fill => (background_at.max(self.next_fill_at)).max(self.fill_hold_until),
             Lane::Upload | Lane::Unmetered => self.yield_until,
         };
         (resume_at > Instant::now()).then_some(resume_at)
@@ -415,6 +419,8 @@ impl Scheduler {
             next_fill_at: now,
             yield_until: now,
             yield_seconds: TokenBucket::new(YIELD_BUDGET.0, YIELD_BUDGET.1),
+            fill_hold_until: now,
+            fill_hold_seconds: TokenBucket::new(FILL_HOLD_BUDGET.0, FILL_HOLD_BUDGET.1),
             failed_at: None,
             maintenance_streak: 0,
         })))
@@ -494,6 +500,23 @@ impl Scheduler {
         if is_failover {
             state.failed_at = Some(now);
             state.congestion.start_recovery();
+        }
+    }
+
+    /// Holds `Fill` reads back after a peer's failure, until it is dropped. The window then has only
+    /// `Maintenance` reads, whose higher target takes the shared link from other servers' fills too.
+    pub async fn hold_fills(&self) -> std::convert::Infallible {
+        loop {
+            // A load that ends sooner costs the fills nothing.
+            tokio::time::sleep(YIELD_DURATION / 2).await;
+            let (mut state, now) = (self.0.lock(), Instant::now());
+            let end = now + YIELD_DURATION;
+            let extension = end - state.fill_hold_until.max(now);
+            if state.congestion.is_recovering()
+                && state.fill_hold_seconds.take_tokens(extension.as_secs_f64())
+            {
+                state.fill_hold_until = end;
+            }
         }
     }
 

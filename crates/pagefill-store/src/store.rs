@@ -181,6 +181,16 @@ impl Store {
         self.client.scheduler.yield_background(true);
     }
 
+    /// Runs `load`, the first load of a working set. In the minute after a peer's failure, this
+    /// server's `Fill` reads wait for it, though in the long run for only half of the time.
+    pub async fn run_before_fills<T>(&self, load: impl Future<Output = T>) -> T {
+        tokio::select! {
+            biased;
+            output = load => output,
+            never = self.client.scheduler.hold_fills() => match never {},
+        }
+    }
+
     /// Sets how many servers share the store. Each of more servers starts its background reads more slowly.
     pub fn set_server_count(&self, server_count: usize) {
         self.client.scheduler.set_server_count(server_count);

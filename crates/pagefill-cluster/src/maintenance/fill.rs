@@ -147,20 +147,27 @@ impl Fills {
 
     pub async fn run_fill(self: &Arc<Self>, owner: &Owner, replica: &Replica) {
         sleep(WORKING_SET_DELAY).await;
+        let store = &self.process.store;
         let wait_after_error = async |error: VolumeError| {
             owner.get_fill().state.lock().error = Some(error.to_string());
             sleep(POLL_INTERVAL).await;
         };
-        while let Err(error) = replica.volume.maintain_working_pages().await {
+        while let Err(error) = store
+            .run_before_fills(replica.volume.maintain_working_pages())
+            .await
+        {
             wait_after_error(error).await;
         }
         let load_sketches = async {
-            while let Err(error) = replica.volume.maintain_working_set().await {
+            while let Err(error) = store
+                .run_before_fills(replica.volume.maintain_working_set())
+                .await
+            {
                 wait_after_error(error).await;
             }
             owner.get_fill().has_working_set.send_replace(true);
         };
-        // The sketches have priority, but take too few bytes at once to use a fast link.
+        // Except after a failure, the fill runs beside the sketches, which take too few bytes at once to use a fast link.
         tokio::join!(biased; load_sketches, self.fill_file(owner, replica));
     }
 

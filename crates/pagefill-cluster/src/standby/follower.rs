@@ -288,7 +288,9 @@ impl Follower {
     async fn run_standby_maintenance(&self, replica: &Replica) {
         let mut loaded_percent = None;
         loop {
-            (self.process.store.get_cpu_pressure().wait_for_spare_cpu()).await;
+            if replica.follower.lock().is_ready {
+                (self.process.store.get_cpu_pressure().wait_for_spare_cpu()).await;
+            }
             let percent = replica.volume.get_standby_cache_percent();
             let may_trim = {
                 let follower = replica.follower.lock();

@@ -1,6 +1,7 @@
 //! Keeps a tenant's standby current.
 
 mod follower;
+mod load_pacer;
 mod profile;
 pub(crate) mod updates;
 mod working_set;
@@ -18,11 +19,12 @@ use crate::{
     process::Process,
     replication::{Replication, replica_table::ReplicaTable},
     routing::routes::RouteTable,
+    standby::load_pacer::LoadPacer,
 };
 
-/// How many reads of 256 KiB a server has in flight, for all its standbys. They fill a link of
-/// 1 Gbit/s at a round trip of 2 ms, and delay other messages on it by 4 ms at most.
-pub(crate) const MAX_PEER_READ_COUNT: usize = 2;
+/// How many reads of 256 KiB a server has in flight, for all its standbys. They keep up the rate
+/// of its `LoadPacer` under CPU pressure while a call takes up to 60 ms.
+pub(crate) const MAX_PEER_READ_COUNT: usize = 8;
 
 /// This server's part in the tenants that it has open and does not own.
 #[derive(new)]
@@ -41,6 +43,8 @@ pub(crate) struct Follower {
     /// Precedes `peer_reads` for all but a standby's first reads, which thus wait for only this many others.
     #[new(value = "Semaphore::new(MAX_PEER_READ_COUNT)")]
     late_peer_reads: Semaphore,
+    #[new(default)]
+    read_pacer: LoadPacer,
     /// Held for each read of selected pages and the pause after it.
     #[new(default)]
     selection_reads: tokio::sync::Mutex<()>,

@@ -21,11 +21,15 @@ use crate::{
         replica::Replica,
         standby_feed::{HEARTBEAT_INTERVAL, PlannedMove, StandbyState},
     },
-    standby::{profile::ProfileSender, working_set::record_sent_bytes},
+    standby::{load_pacer::LoadPacer, profile::ProfileSender, working_set::record_sent_bytes},
 };
 
 /// A failover's first requests go before those of the new standby.
 const REBUILD_DELAY: Duration = Duration::from_millis(500);
+/// The new standbys of a failover start within the cluster's spread delay divided by this.
+const REBUILD_SPREAD_DIVISOR: u32 = 3;
+/// The update that makes a standby open the tenant is charged as this many bytes.
+const OPEN_COST_BYTES: usize = 256 << 10;
 const HOT_PAGE_INTERVAL: Duration = Duration::from_millis(100);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const STANDBY_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,11 +44,18 @@ struct StandbyLink {
     load_due_at: Instant,
     /// A task, since the updates that carry records must not wait for it.
     cpu_wait: Option<AbortOnDropHandle<()>>,
+    /// Shared by all tenants that this server owns.
+    pacer: Arc<LoadPacer>,
 }
 
 impl StandbyLink {
-    /// Returns whether the standby's load may take a step now. Otherwise it queues for spare CPU.
-    fn try_admit_load(&mut self, replica: &Replica) -> bool {
+    /// Returns whether the standby's load may take a step now. Otherwise the step of a loaded standby
+    /// queues for spare CPU.
+    fn try_admit_load(&mut self, owner: &Owner, replica: &Replica) -> bool {
+        if !owner.standby_feed.is_standby_loaded() {
+            self.cpu_wait = None;
+            return self.pacer.is_call_due();
+        }
         let pressure = replica.log.bucket.store.get_cpu_pressure();
         let is_admitted = match &self.cpu_wait {
             Some(task) => task.is_finished(),
@@ -58,6 +69,10 @@ impl StandbyLink {
             self.cpu_wait = Some(AbortOnDropHandle::new(task));
         }
         is_admitted
+    }
+
+    fn charge_step(&self, replica: &Replica, byte_count: usize) {
+        (self.pacer).charge_call(byte_count, replica.log.bucket.store.get_cpu_pressure());
     }
 }
 
@@ -82,12 +97,15 @@ impl Owner {
         if !replica.volume.has_unreported_hot_pages() {
             return (None, true);
         }
-        if !link.try_admit_load(replica) {
+        if !link.try_admit_load(self, replica) {
             return (None, false);
         }
         let volume = replica.volume.clone();
         let (batch, has_more) = run_blocking(move || volume.take_hot_page_batch()).await;
         record_sent_bytes(batch.count_bytes());
+        if !self.standby_feed.is_standby_loaded() {
+            link.charge_step(replica, batch.count_bytes());
+        }
         link.last_batch = Instant::now();
         (Some(batch), !has_more)
     }
@@ -99,6 +117,8 @@ pub(crate) struct StandbyUpdates {
     registry: Arc<Registry>,
     peers: Arc<Peers>,
     handovers: Arc<Handovers>,
+    #[new(default)]
+    pacer: Arc<LoadPacer>,
 }
 
 impl StandbyUpdates {
@@ -127,9 +147,12 @@ impl StandbyUpdates {
         if is_answering
             && planned_move.is_none()
             && (Instant::now() < link.load_due_at
-                || link.last_update.is_none() && !link.try_admit_load(replica))
+                || link.last_update.is_none() && !link.try_admit_load(owner, replica))
         {
             return;
+        }
+        if is_answering && link.last_update.is_none() {
+            link.charge_step(replica, OPEN_COST_BYTES);
         }
         // The unstored entries of a replicated epoch share a record.
         let max_record_count = match replica.log.lock_head().state.may_have_unshipped_tail() {
@@ -244,7 +267,7 @@ impl StandbyUpdates {
             // Hot pages are not delayed, as each batch restarts the backoff.
             if !owner.standby_feed.is_standby_loaded() {
                 let poll_time = link.last_batch.max(link.load_due_at).elapsed();
-                sleep_until(Instant::now() + (poll_time / 4).min(HEARTBEAT_INTERVAL)).await;
+                sleep_until(Instant::now() + (poll_time / 8).min(HEARTBEAT_INTERVAL)).await;
             }
             let interval = match is_busy && link.cpu_wait.is_none() {
                 true => HOT_PAGE_INTERVAL,
@@ -266,10 +289,12 @@ impl StandbyUpdates {
             last_batch: Instant::now(),
             load_due_at: Instant::now(),
             cpu_wait: None,
+            pacer: self.pacer.clone(),
         };
         // The source of a move has nothing to load, and a failed standby's replacement has had its delay.
         if owner.predecessor.is_some() && owner.predecessor != link.standby {
-            link.load_due_at += REBUILD_DELAY + self.registry.draw_spread_delay();
+            link.load_due_at +=
+                REBUILD_DELAY + self.registry.draw_spread_delay() / REBUILD_SPREAD_DIVISOR;
         }
         let (mut download, mut preparation) = (None, None);
         let mut profiles = ProfileSender::default();

@@ -18,7 +18,7 @@ use pagefill_format::{LayerId, NodeIdentity, PageNumber, TenantName};
 use pagefill_storage::{BlockSource, LogCopy, LogSummary, run_blocking};
 use pagefill_store::Priority;
 use pagefill_volume::{PageBatch, VolumeError, WorkingSetPeer};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -31,8 +31,6 @@ use crate::{
 
 /// An owner whose disk has stalled holds one of those reads for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// A busy owner delays a read by up to this, since the standby's timeout would send it to the bucket.
-const MAX_READ_DELAY: Duration = Duration::from_millis(500);
 /// A standby waits this long for what its owner is still downloading, so the store sends it only once.
 const OWNER_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const OWNER_LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -61,6 +59,8 @@ struct OwnerReader<'a> {
     wait_deadline: Instant,
     /// How many more of its reads go before those of standbys that have had as many.
     early_read_count: AtomicU64,
+    /// Whether the standby is not ready without these reads. Others wait for spare CPU.
+    is_first_load: bool,
 }
 
 impl OwnerReader<'_> {
@@ -86,11 +86,16 @@ impl OwnerReader<'_> {
             peers,
             peer_reads,
             late_peer_reads,
+            read_pacer,
             ..
         } = self.follower;
+        let pressure = process.store.get_cpu_pressure();
+        if !self.is_first_load {
+            pressure.wait_for_spare_cpu().await;
+        }
         let _late_permit = OptionFuture::from((!is_early).then(|| late_peer_reads.acquire())).await;
         let _permit = peer_reads.acquire().await;
-        process.store.get_cpu_pressure().wait_for_spare_cpu().await;
+        read_pacer.wait_until_due(pressure).await;
         if self.has_failed.load(Relaxed) || peers.get_liveness(&self.owner) == Liveness::Dead {
             return None;
         }
@@ -98,6 +103,12 @@ impl OwnerReader<'_> {
         let reply = peers
             .call_with_timeout(&self.owner, request, READ_TIMEOUT)
             .await;
+        let byte_count = match &reply {
+            Some(Reply::Blocks(bytes)) => bytes.len(),
+            Some(Reply::Pages(batch)) => batch.count_bytes(),
+            _ => 0,
+        };
+        read_pacer.charge_call(byte_count, pressure);
         self.has_failed.fetch_or(reply.is_none(), Relaxed);
         reply
     }
@@ -216,10 +227,6 @@ impl Follower {
         let Some(replica) = self.replicas.find_replica(tenant) else {
             return Reply::Refused;
         };
-        if !matches!(read, WorkingSetRead::Log(_)) {
-            let pressure = self.process.store.get_cpu_pressure();
-            _ = timeout(MAX_READ_DELAY, pressure.wait_for_spare_cpu()).await;
-        }
         let is_loading = !replica.volume.has_disk_error()
             && replica.volume.count_missing_pages() > 0
             && replica.get_owner().is_some_and(|owner| {
@@ -262,6 +269,7 @@ impl Follower {
             has_failed: false.into(),
             wait_deadline: Instant::now(),
             early_read_count: 0.into(),
+            is_first_load: false,
         })
     }
 
@@ -271,13 +279,19 @@ impl Follower {
         if budget_bytes == 0 {
             return Ok(());
         }
+        let is_first_load = !replica.follower.lock().is_ready;
         let reader = self.create_owner_reader(replica).map(|reader| OwnerReader {
             wait_deadline: Instant::now() + OWNER_LOAD_TIMEOUT,
             early_read_count: (budget_bytes / BUDGET_BYTES_PER_EARLY_READ).into(),
+            is_first_load,
             ..reader
         });
         let peer = reader.as_ref().map(|reader| reader as _);
-        replica.volume.maintain_working_set_from(peer).await
+        let load = replica.volume.maintain_working_set_from(peer);
+        match is_first_load {
+            true => self.process.store.run_before_fills(load).await,
+            false => load.await,
+        }
     }
 
     /// Copies the absent selected pages from the owner, never from the bucket. Returns whether there were any.

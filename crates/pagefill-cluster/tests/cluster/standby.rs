@@ -101,6 +101,31 @@ async fn new_standby_of_a_complete_owner_reads_no_layer_from_the_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_standby_does_not_queue_behind_routine_work_under_cpu_pressure() {
+    let fixture = Fixture::start().await;
+    sleep(SETTLING_TIME).await;
+    let old_status = fixture.get_status().await;
+    let mut tasks = tokio::task::JoinSet::new();
+    for pressure in fixture.network.cpu_pressures.lock().iter() {
+        // Each wait in this queue takes 4 s.
+        for _ in 0..200 {
+            let pressure = pressure.clone();
+            tasks.spawn(async move {
+                loop {
+                    pressure.record_delay(Duration::from_millis(250));
+                    pressure.wait_for_spare_cpu().await;
+                }
+            });
+        }
+    }
+    let status = fixture.replace_standby(&old_status).await;
+    assert!(
+        status.standby.is_some() && status.standby != old_status.standby,
+        "{status:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_standby_and_compactions_download_no_manifest_boot_pack_or_record() {
     let (counts, _subscriber) = CallCounts::start_counting_downloads();
     let fixture = Fixture::start().await;

@@ -80,3 +80,23 @@ async fn queued_misses_are_all_sent_in_a_few_passes_of_a_busy_runtime() {
     let pass_count = count_passes.await.unwrap();
     assert!(pass_count <= 5, "{pass_count} passes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn fill_waits_for_a_working_set_only_after_a_failure_and_never_starves() {
+    let (_network, stores) = create_servers(1, Tuning::default());
+    let fill = Reader::start(&stores[0], "a/a", Fill, 32);
+    sleep(Duration::from_secs(6)).await;
+    let measure_rates = async {
+        let initial_rate = fill.measure_mb_per_s(3).await;
+        stores[0].yield_background();
+        sleep(Duration::from_secs(1)).await;
+        let held_rate = fill.measure_mb_per_s(15).await;
+        sleep(Duration::from_secs(10)).await;
+        [initial_rate, held_rate, fill.measure_mb_per_s(10).await]
+    };
+    let rates = stores[0].run_before_fills(measure_rates).await;
+    assert!(
+        rates[0] > 80.0 && rates[1] == 0.0 && rates[2] > 20.0,
+        "{rates:?}"
+    );
+}

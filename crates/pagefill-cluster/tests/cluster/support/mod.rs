@@ -69,6 +69,7 @@ pub struct Network {
     /// The `--takeover-timeout` of the servers that start later.
     pub takeover_timeout: Mutex<Option<Duration>>,
     pub bucket: Arc<InMemory>,
+    pub cpu_pressures: Mutex<Vec<Arc<pagefill_runtime::CpuPressure>>>,
     /// Each server's path to the shared store.
     pub stores: Mutex<BTreeMap<String, Arc<ThrottledStore<Arc<InMemory>>>>>,
 }
@@ -200,6 +201,7 @@ impl Network {
             .lock()
             .insert(address.to_owned(), backend.clone());
         let store = Store::from_object_store(backend, Default::default());
+        (self.cpu_pressures.lock()).push(store.get_cpu_pressure().clone());
         let node = Node::new(store, options, address.to_owned(), transport)?;
         self.nodes
             .lock()
