@@ -1,10 +1,12 @@
 //! Applies `placement::choose_group` to this server's view of the cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use derive_new::new;
 use futures::future::join_all;
 use pagefill_format::{Durability, Ownership, TenantName};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     membership::registry::Registry,
@@ -16,12 +18,17 @@ use crate::{
 
 const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ROUND_COUNT: usize = 4;
+/// For about this long, the pings of a new standby do not show the tenant yet.
+const UNREPORTED_CHOICE_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(new)]
 pub(crate) struct GroupSelector {
     process: Arc<Process>,
     registry: Arc<Registry>,
     peers: Arc<Peers>,
+    /// The incarnation of each tenant's new standby, and when it was chosen.
+    #[new(default)]
+    recent_choices: Mutex<HashMap<TenantName, (u64, Instant)>>,
 }
 
 impl GroupSelector {
@@ -34,14 +41,38 @@ impl GroupSelector {
         kept: &GroupPeers,
     ) -> GroupPeers {
         let members = self.registry.get_members();
-        let candidates = self.peers.list_candidates(&members);
-        choose_group(
-            &self.process.identity,
-            tenant,
-            tenant_bytes,
-            kept,
-            &candidates,
-        )
+        let mut candidates = self.peers.list_candidates(&members);
+        let unreported_counts = self.count_unreported_choices(tenant);
+        for candidate in &mut candidates {
+            if let Some(count) = unreported_counts.get(&candidate.identity.incarnation)
+                && let Some(load) = &mut candidate.load
+            {
+                load.rack_standby_count = Some(load.rack_standby_count.unwrap_or(0) + count);
+            }
+        }
+        let identity = &self.process.identity;
+        let group = choose_group(identity, tenant, tenant_bytes, kept, &candidates);
+        if let Some(standby) = group
+            .standby
+            .as_ref()
+            .filter(|_| group.standby != kept.standby)
+        {
+            let choice = (standby.incarnation, Instant::now());
+            self.recent_choices.lock().insert(tenant.clone(), choice);
+        }
+        group
+    }
+
+    /// Returns for each incarnation how many tenants other than `tenant` have just got it as their standby.
+    fn count_unreported_choices(&self, tenant: &TenantName) -> HashMap<u64, u32> {
+        let (mut counts, now) = (HashMap::new(), Instant::now());
+        let mut choices = self.recent_choices.lock();
+        choices.remove(tenant);
+        choices.retain(|_, (_, chosen_at)| now - *chosen_at < UNREPORTED_CHOICE_PERIOD);
+        for (standby, _) in choices.values() {
+            *counts.entry(*standby).or_default() += 1;
+        }
+        counts
     }
 
     /// Like `choose_group`, but every server that is not in `kept` has just answered a ping.

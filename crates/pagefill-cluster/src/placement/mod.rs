@@ -196,7 +196,7 @@ impl PartnerLimits {
             max_mean_delay: median_delay
                 .saturating_mul(2)
                 .saturating_add(STALL_DELAY_MARGIN),
-            max_rack_standby_count: find_percentile(counts.collect(), 67),
+            max_rack_standby_count: find_percentile(counts.collect(), 66),
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct Fleet {
     rack_standby_counts: Vec<[u32; RACK_COUNT]>,
     /// Those counts as of the last pings.
     reported_counts: Vec<[u32; RACK_COUNT]>,
+    /// For each owner and server, how often the first has chosen the second as a standby since then.
+    unreported_counts: Vec<[u32; SERVER_COUNT]>,
     /// Every server, the lost ones included.
     identities: Vec<NodeIdentity>,
 }
@@ -90,6 +92,7 @@ impl Fleet {
             identities,
             rack_standby_counts: vec![[0; RACK_COUNT]; SERVER_COUNT],
             reported_counts: Vec::new(),
+            unreported_counts: Vec::new(),
             loads: vec![
                 Load {
                     has_store_access: true,
@@ -127,6 +130,7 @@ impl Fleet {
 
     fn report_counts(&mut self) {
         self.reported_counts = self.rack_standby_counts.clone();
+        self.unreported_counts = vec![[0; SERVER_COUNT]; SERVER_COUNT];
     }
 
     /// Adds a tenant to the loads of its servers, or with `sign` -1 removes it.
@@ -154,7 +158,7 @@ impl Fleet {
     }
 
     fn find_group(
-        &self,
+        &mut self,
         name: &TenantName,
         load: Load,
         owner: usize,
@@ -168,23 +172,28 @@ impl Fleet {
                 liveness: Liveness::Alive,
                 load: Some(Load {
                     rack_standby_count: Some(
-                        self.reported_counts[identity.incarnation as usize][owner % RACK_COUNT],
+                        self.reported_counts[identity.incarnation as usize][owner % RACK_COUNT]
+                            + self.unreported_counts[owner][identity.incarnation as usize],
                     ),
                     ..self.loads[identity.incarnation as usize]
                 }),
             })
             .collect();
         let [standby, witness] = kept.map(|member| Some(self.identities[member?].clone()));
-        let (owner, kept) = (&self.identities[owner], GroupPeers { standby, witness });
-        let group = choose_group(owner, name, load.owned_bytes, &kept, &candidates);
-        [group.standby, group.witness].map(|member| member.unwrap().incarnation as usize)
+        let (identity, kept) = (&self.identities[owner], GroupPeers { standby, witness });
+        let group = choose_group(identity, name, load.owned_bytes, &kept, &candidates);
+        let is_new_standby = group.standby != kept.standby;
+        let peers =
+            [group.standby, group.witness].map(|member| member.unwrap().incarnation as usize);
+        self.unreported_counts[owner][peers[0]] += u32::from(is_new_standby);
+        peers
     }
 
     /// Makes `owner` the tenant's owner, which then fills the roles that are not in `kept`.
     fn assign(&mut self, tenant_index: usize, owner: usize, kept: [Option<usize>; 2]) {
         self.account(tenant_index, -1);
         let Tenant { name, load, .. } = &self.tenants[tenant_index];
-        let [standby, witness] = self.find_group(name, *load, owner, kept);
+        let [standby, witness] = self.find_group(&name.clone(), *load, owner, kept);
         let tenant = &mut self.tenants[tenant_index];
         (tenant.owner, tenant.standby, tenant.witness) = (owner, standby, witness);
         self.account(tenant_index, 1);

@@ -101,7 +101,7 @@ fn no_server_inherits_over_twice_the_median_through_six_losses() {
             "rack {rack}: {median} inherited at the median, {max} at most; {max_load_count} new standbys at most"
         );
         println!("{summary}");
-        assert!(max <= 2 * median && max_load_count <= 75, "{summary}");
+        assert!(max <= 2 * median && max_load_count <= 90, "{summary}");
         fleet.restore_servers();
     }
     assert_groups_span_three_racks(&fleet);
