@@ -27,13 +27,8 @@ from support.traffic import (
 )
 
 CASES = [
-    Case(bug=366, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine"),
-    Case(
-        bug=366,
-        flags="--no-fill",
-        expected_failure="expected ",
-        excluded="It measures rates, and needs a quiet machine",
-    ),
+    Case(bug=366, excluded="It measures rates, and needs a quiet machine"),
+    Case(bug=366, flags="--no-fill", excluded="It measures rates, and needs a quiet machine"),
 ]
 RESOURCES = Resources(seconds=90, cores=4, memory_gib=10)
 

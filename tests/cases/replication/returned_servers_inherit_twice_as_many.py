@@ -14,7 +14,7 @@ import time
 from harness import BugFound, Case, Cluster, Resources, Server, run_case, wait_until
 from support.traffic import ALL_CPUS, run_parallel, start_pinned_server, wait_for_groups, wait_for_servers
 
-CASES = [Case(bug=368, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine")]
+CASES = [Case(bug=368, excluded="It measures rates, and needs a quiet machine")]
 RESOURCES = Resources(seconds=80, cores=2, memory_gib=4)
 
 RACK_COUNT, SERVER_COUNT, TENANT_COUNT = 8, 16, 800
