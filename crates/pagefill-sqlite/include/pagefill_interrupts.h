@@ -1,10 +1,6 @@
 /*
  * Calls the progress handler in the loops of SQLite's JSON and FTS3 functions, which can otherwise
- * run for minutes. `.cargo/config.toml` makes this file the first that SQLite includes.
- *
- * Each macro wraps some calls of one static function, and leaves its definition. It tells them
- * apart by the first token of one argument. Cargo does not track this file: after a change, run
- * `cargo clean -p libsqlite3-sys`.
+ * run for minutes.
  */
 
 /* A unit of work takes about a nanosecond. */
@@ -21,10 +17,6 @@ static __thread long long pagefill_unchecked_work;
 
 #define PAGEFILL_FTS3_SHOULD_STOP(cursor, work)                                \
   PAGEFILL_SHOULD_STOP(((Fts3Table *)(cursor)->base.pVtab)->db, work)
-
-/* Gives the macro that `selector` names after a comma, or else `original`. */
-#define PAGEFILL_SELECT(selector, original) PAGEFILL_SECOND(selector, original, )
-#define PAGEFILL_SECOND(first, second, ...) second
 
 /* The search for one path. */
 #define jsonLookupStep(parse, root, path, label)                               \

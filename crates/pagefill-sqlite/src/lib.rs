@@ -9,6 +9,7 @@ mod build_options;
 mod chain;
 mod database;
 mod dependency;
+mod filters;
 mod full_text;
 mod heap;
 mod index_search;

@@ -17,12 +17,13 @@ use tokio::sync::Semaphore;
 
 use crate::{
     DatabaseOptions, FileError,
+    filters::install_hooks,
     heap::TenantScope,
     pass_queue::PassUsage,
     sketch::SketchReader,
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
-    vfs::{DatabaseFile, invalidate_page_cache, open_connection},
+    vfs::{DatabaseFile, invalidate_page_cache, open_configured_connection},
 };
 
 /// Also the limit on concurrent passes of prefetches, so that none of them parses the schema again.
@@ -66,10 +67,10 @@ impl Workload {
     }
 }
 
-struct SpeculativeFile {
+pub(crate) struct SpeculativeFile {
     volume: Arc<Volume>,
     transaction: Option<Transaction>,
-    trace: Trace,
+    pub trace: Trace,
 }
 
 impl SchemaSource for SpeculativeFile {
@@ -210,7 +211,8 @@ impl RunAhead {
         });
         file.lock().trace = Trace::new(budget, workload.intent);
         let mut session = session.or_else(|| {
-            let connection = open_connection(file.clone()).ok()?;
+            let configure = |connection: &_| install_hooks(connection, file.clone());
+            let connection = open_configured_connection(file.clone(), configure).ok()?;
             let limits = self.options.limits.clone();
             let mut session = Session::new(connection, limits, Box::new(|| None)).ok()?;
             session.set_schema_source(file.clone());

@@ -12,6 +12,7 @@ use pagefill_volume::{Edge, FetchOptions, ScanDirection, Snapshot, Volume};
 use crate::{
     FileError,
     chain::ChainTracker,
+    filters::{FabricatedColumns, FilterTracker},
     full_text::FullTextTracker,
     index_search::IndexSearchDetector,
     placeholder::{
@@ -182,6 +183,7 @@ pub(crate) struct Trace {
     outlined_pages: BTreeSet<PageNumber>,
     index_searches: IndexSearchDetector,
     full_text: FullTextTracker,
+    pub filters: FilterTracker,
     pub sketches: SketchReader,
     pub misses: PredictedMisses,
 }
@@ -315,6 +317,7 @@ impl Trace {
         (location.get_root() != 1).then_some(())?;
         let found = self.sketches.write_sketch(volume, leaf, is_table, page)?;
         let (is_stale, needs_chains) = (found.is_stale, found.sketch.needs_chains);
+        (self.filters).observe_page(leaf, FabricatedColumns::from(&found.sketch));
         self.record_miss(leaf, true, 1);
         self.misses
             .sketched_pages
@@ -424,6 +427,9 @@ impl Trace {
                     .is_some_and(|parent| !parent.is_table());
                 if (self.is_write || is_index) && !is_subtree && !is_anchor {
                     self.record_siblings(page_number, &location);
+                }
+                if !is_index {
+                    (self.filters).observe_page(page_number, FabricatedColumns::PLACEHOLDER);
                 }
                 let root = location.get_root();
                 let last_leaf = match is_index || is_full_text {

@@ -165,12 +165,21 @@ static REGISTRATION: LazyLock<c_int> = LazyLock::new(|| {
 
 /// Opens a connection on `file`. This reads the schema.
 pub(crate) fn open_connection(file: SharedFile) -> rusqlite::Result<Connection> {
+    open_configured_connection(file, |_| Ok(()))
+}
+
+/// Like `open_connection`, and calls `configure` before the schema is parsed.
+pub(crate) fn open_configured_connection(
+    file: SharedFile,
+    configure: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+) -> rusqlite::Result<Connection> {
     LazyLock::force(&REGISTRATION);
     OPENING_FILE.set(Some(file));
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags_and_vfs("tenant", flags, VFS_NAME);
     OPENING_FILE.take();
     let mut connection = connection?;
+    configure(&connection)?;
     // `begin_write` does its own waiting. One retry lets a statement that waited take a new snapshot.
     connection.busy_handler(Some(|retry_count| retry_count < MAX_BUSY_RETRY_COUNT))?;
     connection.execute_batch("PRAGMA journal_mode = DELETE")?;

@@ -31,9 +31,9 @@ const FIRST_COLUMN_STREAM: usize = 3;
 /// The tag of every integer. Other tags are serial types.
 const INTEGER_TAG: u64 = 1;
 
-/// The columns whose values a sketch keeps. Bit 63 also stands for all later columns.
+/// A set of positions in a record. Bit 63 also stands for all later columns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct ColumnMask(u64);
+pub struct ColumnMask(u64);
 
 impl ColumnMask {
     pub const ALL: Self = Self(u64::MAX);
@@ -48,9 +48,13 @@ impl ColumnMask {
 }
 
 /// A valid page with the rows of a true one. What the sketch left out of them is zero or empty.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct LeafSketch {
     pub page: Vec<u8>,
+    /// The columns of which only the types are true. A chunk of `0059abb1` does not list them.
+    pub omitted_columns: ColumnMask,
+    /// The columns of `cut_strings`.
+    pub cut_columns: ColumnMask,
     /// The strings in `page` of which only a prefix is true.
     pub cut_strings: Vec<Range<usize>>,
     /// Whether `page` hides overflow chains that hold keys, and that a request will therefore read.
@@ -87,7 +91,7 @@ fn read_overflowing_keys(reader: &TreeReader, cell: Cell, mask: ColumnMask) -> O
     .then(|| reader.read_payload(cell, MAX_OVERFLOW_BYTES))
 }
 
-/// Returns the chunk of `leaves`, or nothing if it would be too large.
+/// Returns the chunk of `leaves` with the columns of `mask`, or nothing if it would be too large.
 pub(crate) fn encode_chunk<'a>(
     reader: &TreeReader,
     leaves: impl Iterator<Item = (PageNumber, BtreePage<'a>)>,
@@ -207,6 +211,9 @@ pub(crate) fn encode_chunk<'a>(
                 | (TABLE_FLAG * u64::from(leaf.is_table())),
         );
     }
+    if mask != ColumnMask::ALL {
+        streams.push(mask.0.to_le_bytes().to_vec());
+    }
     let mut raw = Vec::new();
     for stream in streams {
         push_varint(&mut raw, stream.len() as u64);
@@ -314,7 +321,8 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
         remainder.split_off(..length)
     }));
     let ([leaves, cells, links], columns) = streams.split_first_chunk_mut()?;
-    let columns = columns.as_chunks_mut::<2>().0;
+    let (columns, kept_columns) = columns.as_chunks_mut::<2>();
+    let kept_columns = kept_columns.first().and_then(|bytes| bytes.first_chunk());
     let mut states = vec![ColumnState::default(); columns.len()];
     let [
         mut last_leaf,
@@ -324,8 +332,8 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
     ] = [0; 4];
     let mut sketch = LeafSketch {
         page: vec![0; usable_size],
-        cut_strings: Vec::new(),
-        needs_chains: false,
+        omitted_columns: ColumnMask(kept_columns.map_or(0, |bytes| !u64::from_le_bytes(*bytes))),
+        ..LeafSketch::default()
     };
     let (mut record, mut content_offset) = (RecordBuilder::default(), usable_size);
     loop {
@@ -341,9 +349,8 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
         for cell_index in 0..cell_count {
             let field = take_varint(cells)?;
             let (column_count, has_overflow) = ((field >> 1) as usize, field & 1 == 1);
-            for ([tags, values], state) in
-                columns.get_mut(..column_count)?.iter_mut().zip(&mut states)
-            {
+            let columns = columns.get_mut(..column_count)?.iter_mut();
+            for (index, ([tags, values], state)) in columns.zip(&mut states).enumerate() {
                 match take_varint(tags)? {
                     0 if is_requested => record.push_column(0, &[], usable_size),
                     0 => {}
@@ -371,6 +378,10 @@ pub fn decode_leaf(chunk: &[u8], leaf: PageNumber, usable_size: usize) -> Option
                                 .extend_from_slice(values.split_off(..suffix_length)?);
                         }
                         if is_requested {
+                            if (1..get_column_length(serial_type)).contains(&(prefix_length as u64))
+                            {
+                                sketch.cut_columns.insert(index);
+                            }
                             record.push_column(
                                 serial_type,
                                 &state.bytes[..prefix_length],
@@ -434,8 +445,7 @@ mod tests {
     fn create_leaf() -> Vec<u8> {
         let mut leaf = LeafSketch {
             page: vec![0; USABLE_SIZE],
-            cut_strings: Vec::new(),
-            needs_chains: false,
+            ..LeafSketch::default()
         };
         let (mut record, mut content_offset) = (RecordBuilder::default(), USABLE_SIZE);
         let rows = [
@@ -492,6 +502,10 @@ mod tests {
         let [actual, expected] =
             [&sketch.page, &page].map(|page| BtreePage::parse(5, page, USABLE_SIZE).unwrap());
         assert_eq!((actual.cell_count, sketch.cut_strings.len()), (4, 4));
+        assert_eq!(
+            [sketch.omitted_columns, sketch.cut_columns],
+            [!0b11, 0b10].map(ColumnMask)
+        );
         for (index, (actual, expected)) in
             actual.iter_cells().zip(expected.iter_cells()).enumerate()
         {

@@ -10,12 +10,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{
-    chunk::{ColumnMask, encode_chunk},
-    prefix::PrefixSampler,
-};
+pub(crate) use self::{chunk::encode_chunk, prefix::PrefixSampler};
 pub use self::{
-    chunk::{LeafSketch, decode_leaf},
+    chunk::{ColumnMask, LeafSketch, decode_leaf},
     prefix::PrefixLengths,
 };
 use crate::{PageNumber, envelope::Envelope, page_index::BLOCK_PAYLOAD_BYTES};

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use crate::*;
 
 /// Returns once no task can run and no blocking work is left. It needs a single-threaded runtime.
-async fn wait_until_idle() {
+pub async fn wait_until_idle() {
     // A paused clock advances only then.
     tokio::time::pause();
     tokio::time::sleep(Duration::from_millis(100)).await;

@@ -1,6 +1,7 @@
 //! Run-ahead must change no result, and must bring serial misses down to a query's dependency depth.
 
 mod bytes;
+mod fabricated_values;
 mod first_round;
 mod gated_store;
 mod limits;
