@@ -1,7 +1,7 @@
 //! Chooses the trees whose leaf sketches a volume keeps, and finds the sketch of a missing leaf.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
 };
 
@@ -20,6 +20,8 @@ const MAX_BUDGET_PERCENT: u64 = 70;
 const UNUSED_BUDGET_PERCENT: u64 = 40;
 /// A tree whose sketches are local counts this much more, so that noise causes no downloads.
 const LOCAL_WEIGHT_FACTOR: f64 = 4.0;
+/// What a byte of a tree's later sketches is worth. A stale sketch still has most keys of its leaf.
+const UPDATE_WEIGHT_FACTOR: f64 = 0.125;
 
 pub struct FoundSketch {
     pub sketch: LeafSketch,
@@ -27,27 +29,29 @@ pub struct FoundSketch {
     pub is_stale: bool,
 }
 
+/// The sketches of one tree in one layer.
 struct Candidate {
+    layer_index: usize,
     root: PageNumber,
     byte_count: u64,
-    /// Zero for a tree that the tenant has not used.
-    weight: f64,
+    /// The tree's reads for each byte. Zero for a tree that the tenant has not used.
+    density: f64,
 }
 
-/// `candidates` are in the order that the schema suggests.
-fn choose_trees(mut candidates: Vec<Candidate>, budget_bytes: u64) -> BTreeSet<PageNumber> {
-    let has_traffic = candidates.iter().any(|candidate| candidate.weight > 0.0);
-    let get_density = |candidate: &Candidate| candidate.weight / candidate.byte_count.max(1) as f64;
-    candidates.sort_by(|left, right| get_density(right).total_cmp(&get_density(left)));
+/// Returns the layer indexes and roots of those that fit. `candidates` are in the order of their
+/// layers, and then in that which the schema suggests.
+fn choose_trees(mut candidates: Vec<Candidate>, budget_bytes: u64) -> Vec<(usize, PageNumber)> {
+    let has_traffic = candidates.iter().any(|candidate| candidate.density > 0.0);
+    candidates.sort_by(|left, right| right.density.total_cmp(&left.density));
     let mut total_bytes = 0u64;
     let take_budget = |candidate: Candidate| {
-        let percent = match has_traffic && candidate.weight == 0.0 {
+        let percent = match has_traffic && candidate.density == 0.0 {
             true => UNUSED_BUDGET_PERCENT,
             false => MAX_BUDGET_PERCENT,
         };
         let new_total = total_bytes.checked_add(candidate.byte_count);
         total_bytes = new_total.filter(|total| *total <= budget_bytes * percent / 100)?;
-        Some(candidate.root)
+        Some((candidate.layer_index, candidate.root))
     };
     candidates.into_iter().filter_map(take_budget).collect()
 }
@@ -65,27 +69,27 @@ impl Volume {
     fn list_sketch_candidates(&self, stack: &LayerStack) -> Vec<Candidate> {
         let trees = self.list_tree_usage().into_iter();
         let use_counts = BTreeMap::from_iter(trees.map(|tree| (tree.root, tree.use_count as f64)));
-        let (mut candidates, mut indexes) = (Vec::new(), BTreeMap::new());
-        for layer in &stack.layers {
+        let (mut candidates, mut first_densities) = (Vec::new(), BTreeMap::new());
+        for (layer_index, layer) in stack.layers.iter().enumerate() {
             for tree in layer.iter_sketched_trees() {
-                let index = *indexes.entry(tree.root).or_insert_with(|| {
-                    let factor = if layer.has_local_sketches(tree.root) {
-                        LOCAL_WEIGHT_FACTOR
-                    } else {
-                        1.0
-                    };
-                    let weight = use_counts
-                        .get(&tree.root)
-                        .map_or(0.0, |count| count * factor);
-                    candidates.push(Candidate {
-                        root: tree.root,
-                        byte_count: 0,
-                        weight,
-                    });
-                    candidates.len() - 1
+                let (root, byte_count) = (tree.root, tree.get_length());
+                let density = match first_densities.entry(root) {
+                    Entry::Occupied(entry) => entry.get() * UPDATE_WEIGHT_FACTOR,
+                    Entry::Vacant(entry) => {
+                        let use_count = use_counts.get(&root).copied().unwrap_or(0.0);
+                        *entry.insert(use_count / byte_count.max(1) as f64)
+                    }
+                };
+                let factor = match layer.has_local_sketches(root) {
+                    true => LOCAL_WEIGHT_FACTOR,
+                    false => 1.0,
+                };
+                candidates.push(Candidate {
+                    layer_index,
+                    root,
+                    byte_count,
+                    density: density * factor,
                 });
-                let byte_count = &mut candidates[index].byte_count;
-                *byte_count = byte_count.saturating_add(tree.get_length());
             }
         }
         candidates
@@ -105,8 +109,12 @@ impl Volume {
                 .map(|layer| layer.download_sketch_directory(download)),
         )
         .await?;
-        let roots = choose_trees(self.list_sketch_candidates(stack), budget_bytes);
-        try_join_all(layers.map(|layer| layer.keep_sketches(&roots, download))).await?;
+        let mut roots = vec![BTreeSet::new(); stack.layers.len()];
+        for (layer_index, root) in choose_trees(self.list_sketch_candidates(stack), budget_bytes) {
+            roots[layer_index].insert(root);
+        }
+        let layers = layers.zip(&roots);
+        try_join_all(layers.map(|(layer, roots)| layer.keep_sketches(roots, download))).await?;
         Ok(())
     }
 
@@ -155,11 +163,13 @@ mod tests {
         let choose = |weights: [f64; 4]| {
             let trees = (2..).zip([30, 30, 45, 5]).zip(weights);
             let candidates = trees.map(|((root, byte_count), weight)| Candidate {
+                layer_index: 0,
                 root,
                 byte_count,
-                weight,
+                density: weight / byte_count as f64,
             });
-            Vec::from_iter(choose_trees(candidates.collect(), 100))
+            let trees = choose_trees(candidates.collect(), 100).into_iter();
+            Vec::from_iter(BTreeSet::from_iter(trees.map(|(_, root)| root)))
         };
         assert_eq!(choose([0.0; 4]), [2, 3, 5]);
         assert_eq!(choose([0.0, 1.0, 0.0, 0.0]), [3, 5]);
