@@ -30,6 +30,7 @@ impl Database {
         let mut prepared = self.connection.prepare(&statement.sql).unwrap();
         let column_count = prepared.column_count();
         let convert = |value| match value {
+            SqliteValue::Null => Value::Null,
             SqliteValue::Integer(value) => Value::Integer(value),
             SqliteValue::Text(value) => Value::Text(value),
             SqliteValue::Blob(value) => Value::Blob(value),

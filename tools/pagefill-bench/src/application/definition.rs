@@ -1,5 +1,7 @@
 //! The terms in which a schema and its queries are declared.
 
+use pagefill_testkit::Value;
+
 /// Every table has the columns `id` and `created_at` before the declared ones.
 pub struct Table {
     pub name: &'static str,
@@ -9,6 +11,25 @@ pub struct Table {
     /// Follows the column list in `CREATE TABLE`.
     pub options: &'static str,
     pub columns: &'static [(&'static str, Generator)],
+    /// Conditions on immutable columns. Every list, count and join of a row's children has them.
+    pub filters: &'static [Expression<bool>],
+    /// Every query of the table's rows also selects these. Their columns are no bodies.
+    pub projections: &'static [Expression<Value>],
+}
+
+/// An SQL expression over one declared column.
+pub struct Expression<T> {
+    pub column: &'static str,
+    /// Has `{}` in place of the column.
+    pub sql: &'static str,
+    /// Computes its result from the column's value.
+    pub evaluate: fn(&Value) -> T,
+}
+
+impl<T> Expression<T> {
+    pub fn format_sql(&self, table: &Table) -> String {
+        (self.sql).replace("{}", &format!("{}.{}", table.name, self.column))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -18,6 +39,8 @@ pub enum KeyType {
     Snowflake,
     TimeOrderedText,
     RandomText,
+    /// Random text of 36 characters, with hyphens.
+    Uuid,
     RandomBlob,
 }
 
@@ -43,6 +66,9 @@ pub enum Generator {
     /// The row's version, as used for optimistic locking.
     Version,
     UpdatedAt,
+    /// The column's type and constraints, and the function that maps a random number to its value.
+    /// Every other column is `NOT NULL`.
+    Custom(&'static str, fn(u64) -> Value),
     /// A value that changes with each update.
     Mutable(&'static Generator),
 }
@@ -79,9 +105,11 @@ pub struct Request {
 }
 
 pub struct Definition {
+    /// `analysis_limit` is 1,000 unless these set it. With 0, `ANALYZE` also fills `sqlite_stat4`.
     pub pragmas: &'static str,
     /// The first is the main table, whose rows the writes update.
     pub tables: &'static [Table],
+    /// Follows the tables, and may create triggers too.
     pub index_sql: &'static str,
     /// Tables with one row each, which only make the schema larger.
     pub small_table_count: usize,

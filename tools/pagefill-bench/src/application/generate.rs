@@ -92,7 +92,7 @@ impl TemplateSource for TemplateSpec {
 fn get_key_sql_type(key_type: KeyType) -> &'static str {
     match key_type {
         KeyType::Sequence | KeyType::Snowflake => "INTEGER",
-        KeyType::TimeOrderedText | KeyType::RandomText => "TEXT",
+        KeyType::TimeOrderedText | KeyType::RandomText | KeyType::Uuid => "TEXT",
         KeyType::RandomBlob => "BLOB",
     }
 }
@@ -101,16 +101,22 @@ fn format_column_type(definition: &Definition, generator: Generator) -> String {
     match generator {
         Generator::Scattered(parent) | Generator::Clustered(parent, _) => {
             let key_type = definition.tables[definition.find_table_index(parent)].key_type;
-            format!("{} REFERENCES {parent} (id)", get_key_sql_type(key_type))
+            format!(
+                "{} REFERENCES {parent} (id) NOT NULL",
+                get_key_sql_type(key_type)
+            )
         }
         Generator::Mutable(generator) => format_column_type(definition, *generator),
-        Generator::Integer(_) | Generator::Version | Generator::UpdatedAt => "INTEGER".to_owned(),
-        _ => "TEXT".to_owned(),
+        Generator::Integer(_) | Generator::Version | Generator::UpdatedAt => {
+            "INTEGER NOT NULL".to_owned()
+        }
+        Generator::Custom(declaration, _) => declaration.to_owned(),
+        _ => "TEXT NOT NULL".to_owned(),
     }
 }
 
 fn format_creation_sql(definition: &Definition) -> String {
-    let mut sql = definition.pragmas.to_owned();
+    let mut sql = format!("PRAGMA analysis_limit = 1000; {}", definition.pragmas);
     for index in 0..definition.small_table_count {
         sql += &format!(
             "CREATE TABLE settings_{index} (id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, value TEXT);
@@ -123,10 +129,7 @@ fn format_creation_sql(definition: &Definition) -> String {
             "CREATE TABLE {name} (id {key_type} NOT NULL PRIMARY KEY, created_at INTEGER NOT NULL"
         );
         for &(name, generator) in table.columns {
-            sql += &format!(
-                ", {name} {} NOT NULL",
-                format_column_type(definition, generator)
-            );
+            sql += &format!(", {name} {}", format_column_type(definition, generator));
         }
         sql += &format!(") {};", table.options);
     }
@@ -229,7 +232,7 @@ fn generate_database(dataset: &Dataset, path: &Path) -> Result<u64> {
             }
         }
     }
-    connection.execute_batch("COMMIT; PRAGMA analysis_limit = 1000; ANALYZE")?;
+    connection.execute_batch("COMMIT; ANALYZE")?;
     let count: i64 =
         connection.query_row("SELECT count(*) FROM audit_log", [], |row| row.get(0))?;
     Ok(count as u64)

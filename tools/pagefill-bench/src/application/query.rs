@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use pagefill_testkit::{Statement, Value};
 
-use super::definition::{Generator, Query, Request, Step};
+use super::definition::{Expression, Generator, Query, Request, Step};
 use super::permutation::Relation;
 use super::rows::{Dataset, MAIN_TABLE, Row, format_term};
 
@@ -36,13 +36,6 @@ struct ForeignKey {
 impl ForeignKey {
     fn get_parent(&self, child: Row) -> Row {
         Row::new(self.parent_table, self.relation.get_parent(child.ordinal))
-    }
-
-    /// Returns the children of `parents`, newest first.
-    fn list_children(&self, parents: &[Row]) -> Vec<Row> {
-        let ordinals =
-            (parents.iter()).flat_map(|parent| self.relation.list_children(parent.ordinal));
-        sort_rows(ordinals.map(|ordinal| Row::new(self.child_table, ordinal)))
     }
 }
 
@@ -104,6 +97,37 @@ impl Dataset {
         }
     }
 
+    /// Returns the children of `parents` that pass their table's filters, newest first.
+    fn list_children(&self, key: &ForeignKey, parents: &[Row]) -> Vec<Row> {
+        let filters = self.get_definition().tables[key.child_table].filters;
+        let ordinals =
+            (parents.iter()).flat_map(|parent| key.relation.list_children(parent.ordinal));
+        let rows = ordinals.map(|ordinal| Row::new(key.child_table, ordinal));
+        sort_rows(
+            rows.filter(|&row| {
+                (filters.iter()).all(|filter| self.evaluate_expression(filter, row, 0))
+            }),
+        )
+    }
+
+    fn evaluate_expression<T>(&self, expression: &Expression<T>, row: Row, version: u64) -> T {
+        let column = self.find_column_index(row.table, expression.column);
+        (expression.evaluate)(&self.build_value(row, column, version))
+    }
+
+    /// Returns the filters of `table`, each after `AND`.
+    fn format_filters(&self, table: usize) -> String {
+        let table = &self.get_definition().tables[table];
+        let filters = table.filters.iter();
+        filters
+            .map(|filter| format!(" AND ({})", filter.format_sql(table)))
+            .collect()
+    }
+
+    fn format_children_condition(&self, key: &ForeignKey, parent_count: usize) -> String {
+        format_key_condition(key.column_name, parent_count) + &self.format_filters(key.child_table)
+    }
+
     /// Returns the table and the rows at the end of `path`.
     fn follow_path(&self, root: Row, path: &[Step]) -> (usize, Vec<Row>) {
         path.iter()
@@ -117,7 +141,7 @@ impl Dataset {
                 }
                 Step::Children(name) => {
                     let key = self.resolve_foreign_key(name);
-                    (key.child_table, take_page(key.list_children(&rows)))
+                    (key.child_table, take_page(self.list_children(&key, &rows)))
                 }
             })
     }
@@ -141,6 +165,9 @@ impl Dataset {
         let names = IMPLICIT_COLUMNS.into_iter().chain(declared);
         let names: Vec<_> = names
             .map(|name| format!("{}.{name}", definition.name))
+            .chain(
+                (definition.projections.iter()).map(|projection| projection.format_sql(definition)),
+            )
             .collect();
         names.join(", ")
     }
@@ -154,7 +181,7 @@ impl Dataset {
     }
 
     fn format_list(&self, key: &ForeignKey, parent_count: usize) -> String {
-        let condition = format_key_condition(key.column_name, parent_count);
+        let condition = self.format_children_condition(key, parent_count);
         let select = self.format_select(key.child_table, false, &condition);
         format!("{select} ORDER BY created_at DESC LIMIT {PAGE_LENGTH}")
     }
@@ -187,7 +214,7 @@ impl Dataset {
             Query::List(path, name) => {
                 let (key, (_, parents)) =
                     (self.resolve_foreign_key(name), self.follow_path(root, path));
-                let expectation = expect_rows(take_page(key.list_children(&parents)), false);
+                let expectation = expect_rows(take_page(self.list_children(&key, &parents)), false);
                 (
                     self.format_list(&key, parents.len()),
                     list_keys(&parents),
@@ -197,7 +224,7 @@ impl Dataset {
             Query::Count(path, name) => {
                 let (key, (_, parents)) =
                     (self.resolve_foreign_key(name), self.follow_path(root, path));
-                let condition = format_key_condition(key.column_name, parents.len());
+                let condition = self.format_children_condition(&key, parents.len());
                 let sql = format!(
                     "SELECT count(*) FROM {} WHERE {condition}",
                     tables[key.child_table].name
@@ -205,7 +232,7 @@ impl Dataset {
                 (
                     sql,
                     list_keys(&parents),
-                    Expectation::Count(key.list_children(&parents).len()),
+                    Expectation::Count(self.list_children(&key, &parents).len()),
                 )
             }
             Query::Join(name, steps) => {
@@ -252,7 +279,7 @@ impl Dataset {
         steps: &[Step],
     ) -> (String, Vec<Vec<Row>>) {
         let get_name = |table: usize| self.get_definition().tables[table].name;
-        let rows = take_page(first_key.list_children(&[root]));
+        let rows = take_page(self.list_children(first_key, &[root]));
         let mut tuples: Vec<_> = rows.into_iter().map(|row| vec![row]).collect();
         let mut tables = vec![first_key.child_table];
         let mut source = format!(
@@ -272,7 +299,7 @@ impl Dataset {
             let extend_tuple = |tuple: &Vec<Row>| {
                 let rows = match step {
                     Step::Parent(_) => vec![key.get_parent(tuple[index])],
-                    Step::Children(_) => key.list_children(&[tuple[index]]),
+                    Step::Children(_) => self.list_children(&key, &[tuple[index]]),
                 };
                 rows.into_iter()
                     .map(|row| [&tuple[..], &[row]].concat())
@@ -284,6 +311,9 @@ impl Dataset {
                 get_name(new_table),
                 get_name(key.parent_table)
             );
+            if let Step::Children(_) = step {
+                source += &self.format_filters(new_table);
+            }
             tables.push(new_table);
         }
         let format_each = |format: &dyn Fn(usize) -> String| {
@@ -341,6 +371,11 @@ impl Dataset {
                 }
                 let columns = self.list_selected_columns(row.table, has_bodies);
                 expected.extend(columns.map(|column| self.build_value(row, column, version)));
+                let projections = self.get_definition().tables[row.table].projections.iter();
+                expected.extend(
+                    projections
+                        .map(|projection| self.evaluate_expression(projection, row, version)),
+                );
             }
             ensure!(*actual == expected, "wrong contents of {tuple:?}");
         }

@@ -148,6 +148,13 @@ impl Dataset {
             }
             KeyType::TimeOrderedText => format!("c{position:08x}{:016x}", get_bits(0)).into(),
             KeyType::RandomText => format!("{:016x}{:016x}", get_bits(0), get_bits(1)).into(),
+            KeyType::Uuid => {
+                let mut text = format!("{:016x}{:016x}", get_bits(0), get_bits(1));
+                [20, 16, 12, 8]
+                    .into_iter()
+                    .for_each(|index| text.insert(index, '-'));
+                text.into()
+            }
             KeyType::RandomBlob => [0, 1]
                 .map(|index| get_bits(index).to_le_bytes())
                 .concat()
@@ -186,6 +193,7 @@ impl Dataset {
                 let term = self.get_term_relation().get_parent(row.ordinal);
                 format!("{} {}", words.join(" "), format_term(term)).into()
             }
+            Generator::Custom(_, generate) => generate(hash),
             Generator::Version => to_integer(version),
             Generator::UpdatedAt => {
                 to_integer(FIRST_TIME_MS + 1000 * row.get_position() + 1000 * version)

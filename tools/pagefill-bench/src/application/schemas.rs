@@ -1,16 +1,20 @@
 //! The applications.
 
 use clap::ValueEnum;
+use pagefill_testkit::Value;
 use serde::{Deserialize, Serialize};
 
 use super::definition::Generator::{
-    Body, Choice, Clustered, Integer, Json, Mutable, Scattered, Text, Title, Token, UpdatedAt,
-    Version,
+    Body, Choice, Clustered, Custom, Integer, Json, Mutable, Scattered, Text, Title, Token,
+    UpdatedAt, Version,
 };
-use super::definition::KeyType::{RandomBlob, RandomText, Sequence, Snowflake, TimeOrderedText};
+use super::definition::KeyType::{
+    RandomBlob, RandomText, Sequence, Snowflake, TimeOrderedText, Uuid,
+};
 use super::definition::Query::{Count, Find, Join, List, Load};
 use super::definition::Step::{Children, Parent};
-use super::definition::{Definition, Generator, KeyType, Request, Table};
+use super::definition::{Definition, Expression, Generator, KeyType, Request, Table};
+use crate::dataset::build_text;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -21,6 +25,8 @@ pub enum Schema {
     Mail,
     /// Never tune against this one.
     Ledger,
+    /// It is in no preset. A schema's position here is part of its seed, so new ones come last.
+    Crm,
 }
 
 impl Schema {
@@ -31,6 +37,7 @@ impl Schema {
             Self::Chat => &CHAT,
             Self::Mail => &MAIL,
             Self::Ledger => &LEDGER,
+            Self::Crm => &CRM,
         }
     }
 
@@ -51,6 +58,20 @@ const fn declare_table(
         key_type,
         options: "",
         columns,
+        filters: &[],
+        projections: &[],
+    }
+}
+
+const fn set_expressions(
+    table: Table,
+    filters: &'static [Expression<bool>],
+    projections: &'static [Expression<Value>],
+) -> Table {
+    Table {
+        filters,
+        projections,
+        ..table
     }
 }
 
@@ -392,5 +413,130 @@ static LEDGER: Definition = Definition {
         Count(&[Parent("entries.party_id"), Children("entries.party_id")], "receipts.entry_id"),
         Count(&[Parent("entries.batch_id"), Parent("batches.book_id")], "batches.book_id"),
         List(&[Parent("entries.batch_id"), Parent("batches.book_id")], "batches.book_id"),
+    ] },
+};
+
+/// Returns a time of 2021 to 2024 as text.
+fn generate_timestamp(hash: u64) -> Value {
+    let [year, month, day, hour, minute] = [8, 16, 24, 32, 40].map(|shift| hash >> shift & 0xff);
+    let date = format!(
+        "{}-{:02}-{:02}",
+        2021 + year % 4,
+        1 + month % 12,
+        1 + day % 28
+    );
+    format!("{date} {:02}:{:02}:00", hour % 24, minute % 60).into()
+}
+
+/// Returns a JSON object with a channel, which is `import` in a fifth of them, up to three tags and a note.
+fn generate_properties(hash: u64) -> Value {
+    let channel = ["web", "phone", "partner", "event", "import"][hash as usize % 5];
+    let tags = &["new", "large", "renewal"][..(hash >> 8) as usize % 4];
+    let note = build_text(hash, 50 + (hash >> 16) % 600);
+    format!(r#"{{"channel":"{channel}","tags":{tags:?},"note":"{note}"}}"#).into()
+}
+
+fn parse_json(value: &Value) -> serde_json::Value {
+    let text = value.as_text().expect("the column is text");
+    serde_json::from_str(text).expect("the column is JSON")
+}
+
+/// A tenth of the rows have one.
+const DELETION_TIME: Generator = Custom("TEXT", |hash| match hash % 10 {
+    0 => generate_timestamp(hash),
+    _ => Value::Null,
+});
+const PROPERTIES: Generator = Custom(
+    "TEXT NOT NULL CHECK (json_valid(properties))",
+    generate_properties,
+);
+const IS_NOT_DELETED: Expression<bool> = Expression {
+    column: "deleted_at",
+    sql: "{} IS NULL",
+    evaluate: |value| *value == Value::Null,
+};
+const TAG_COUNT: Expression<Value> = Expression {
+    column: "properties",
+    sql: "(SELECT count(*) FROM json_each({}, '$.tags'))",
+    evaluate: |value| (parse_json(value)["tags"].as_array().map_or(0, Vec::len) as i64).into(),
+};
+
+/// Customer relations: UUID keys, soft deletes, JSON and dates in filters and results, constraints,
+/// a trigger that raises an error, and full statistics.
+#[rustfmt::skip]
+static CRM: Definition = Definition {
+    pragmas: "PRAGMA page_size = 4096; PRAGMA analysis_limit = 0;",
+    tables: &[
+        set_expressions(set_options("STRICT", declare_table("deals", 1.0, Uuid, &[
+            ("version", Version), ("reference", Token("D-", "")), ("company_id", Scattered("companies")),
+            ("owner_id", Scattered("users")), ("contact_id", Clustered("contacts", 4000)), ("updated_at", UpdatedAt),
+            ("stage", Mutable(&Choice(&["lead", "qualified", "proposal", "won", "lost"]))),
+            ("amount", Mutable(&Custom("INTEGER NOT NULL CHECK (amount > 0)", |hash| ((1 + hash % 900_000) as i64).into()))),
+            ("deleted_at", DELETION_TIME), ("properties", PROPERTIES), ("description", Mutable(&Body(100, 2000))),
+        ])), &[
+            IS_NOT_DELETED,
+            Expression { column: "properties", sql: "{} ->> 'channel' <> 'import'", evaluate: |value| parse_json(value)["channel"] != "import" },
+        ], &[TAG_COUNT]),
+        set_expressions(declare_table("activities", 3.0, Sequence, &[
+            ("deal_id", Clustered("deals", 3000)), ("author_id", Scattered("users")),
+            ("kind", Choice(&["call", "email", "meeting"])), ("due_at", Custom("TEXT NOT NULL", generate_timestamp)),
+            ("deleted_at", DELETION_TIME), ("summary", Text(40, 700)),
+        ]), &[
+            IS_NOT_DELETED,
+            Expression { column: "due_at", sql: "date({}) >= '2022-01-01'", evaluate: |value| value.as_text() >= Some("2022") },
+        ], &[]),
+        declare_table("quotes", 0.5, Uuid, &[("deal_id", Clustered("deals", 500)), ("lines", Json(200, 1500))]),
+        set_expressions(declare_table("contacts", 0.3, Uuid, &[
+            ("email", Token("", "@example.com")), ("company_id", Scattered("companies")), ("name", Text(8, 40)),
+            ("deleted_at", DELETION_TIME), ("properties", PROPERTIES),
+        ]), &[IS_NOT_DELETED], &[
+            Expression { column: "properties", sql: "json_extract({}, '$.channel')", evaluate: |value| {
+                parse_json(value)["channel"].as_str().map_or(Value::Null, Value::from)
+            } },
+        ]),
+        set_expressions(declare_table("companies", 0.025, Uuid, &[
+            ("domain", Token("", ".example.com")), ("name", Text(8, 60)), ("properties", PROPERTIES),
+        ]), &[], &[TAG_COUNT]),
+        declare_table("users", 0.01, Uuid, &[("team_id", Scattered("teams")), ("name", Text(8, 30)), ("settings", Json(100, 400))]),
+        declare_table("teams", 0.001, Sequence, &[("name", Text(8, 40))]),
+    ],
+    index_sql: "
+        CREATE UNIQUE INDEX deals_reference_unique ON deals (reference);
+        CREATE INDEX deals_company_id_index ON deals (company_id, created_at);
+        CREATE INDEX deals_owner_id_index ON deals (owner_id, created_at) WHERE deleted_at IS NULL;
+        CREATE INDEX deals_contact_id_index ON deals (contact_id);
+        CREATE INDEX deals_stage_index ON deals (stage, updated_at);
+        CREATE INDEX activities_deal_id_index ON activities (deal_id);
+        CREATE INDEX quotes_deal_id_index ON quotes (deal_id);
+        CREATE UNIQUE INDEX contacts_email_unique ON contacts (lower(email));
+        CREATE INDEX contacts_company_id_index ON contacts (company_id, created_at);
+        CREATE INDEX users_team_id_index ON users (team_id);
+        CREATE TRIGGER deals_validate BEFORE UPDATE ON deals BEGIN
+            SELECT RAISE(ABORT, 'the deal has no channel') WHERE new.properties ->> 'channel' IS NULL;
+        END;",
+    small_table_count: 50,
+    search_options: None,
+    has_audit_trigger: true,
+    read: Request { root: "deals", queries: &[Find("reference")] },
+    list: Request { root: "companies", queries: &[List(&[], "deals.company_id")] },
+    join: Request { root: "users", queries: &[
+        Join("deals.owner_id", &[Parent("deals.company_id"), Parent("deals.contact_id")]),
+    ] },
+    page: Request { root: "deals", queries: &[
+        Find("reference"),
+        Load(&[Parent("deals.company_id")]),
+        Load(&[Parent("deals.contact_id")]),
+        Load(&[Parent("deals.owner_id")]),
+        Load(&[Parent("deals.owner_id"), Parent("users.team_id")]),
+        Count(&[], "activities.deal_id"),
+        List(&[], "activities.deal_id"),
+        Load(&[Children("activities.deal_id"), Parent("activities.author_id")]),
+        List(&[], "quotes.deal_id"),
+        List(&[Parent("deals.contact_id")], "deals.contact_id"),
+        Count(&[Parent("deals.company_id")], "contacts.company_id"),
+        List(&[Parent("deals.company_id")], "contacts.company_id"),
+        List(&[Parent("deals.company_id")], "deals.company_id"),
+        Count(&[Parent("deals.contact_id"), Children("deals.contact_id")], "quotes.deal_id"),
+        List(&[Parent("deals.owner_id"), Parent("users.team_id")], "users.team_id"),
     ] },
 };

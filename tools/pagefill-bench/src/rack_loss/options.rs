@@ -34,7 +34,7 @@ pub struct LoadOptions {
     /// Selects the defaults of the sizes below; those of `small` are shown
     #[arg(long, default_value = "small")]
     preset: Preset,
-    /// Templates as SCHEMA:SIZE, of the schemas tracker, shop, chat, mail and ledger
+    /// Templates as SCHEMA:SIZE, of the schemas tracker, shop, chat, mail, crm and ledger
     #[arg(long, value_delimiter = ',', default_value = SMALL_APPLICATIONS, default_value_if("preset", "full", FULL_APPLICATIONS))]
     applications: Vec<TemplateSpec>,
     /// Include the ledger schema, which is kept out of tuning; use this only for a final figure
