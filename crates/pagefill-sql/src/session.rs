@@ -196,6 +196,11 @@ impl Session {
         std::mem::take(&mut self.statement_costs)
     }
 
+    /// Frees the cached pages that are unchanged.
+    pub fn release_page_cache(&self) {
+        _ = self.executor.connection.release_memory();
+    }
+
     pub fn get_stored_sql(&self) -> StoredSql {
         self.stored_sql.clone()
     }

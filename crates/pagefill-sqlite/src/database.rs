@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     FileError, MissStatistics, Predictor, Workload,
     auto_vacuum::observe_vacuums,
-    heap::{TenantScope, has_room_for_caches},
+    heap::{TenantScope, exceeds_idle_share, has_room_for_caches},
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     pass_queue::PassQueue,
@@ -487,6 +487,10 @@ impl Database {
             // An open transaction would keep the write lock.
             connection.session.reset();
         }
+        if !has_room_for_caches() {
+            // The stream may stay idle for a minute.
+            connection.session.release_page_cache();
+        }
         let mut file = connection.file.lock();
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
         file.report_page_reads(lock_state == LockState::Aborted);
@@ -548,6 +552,11 @@ impl Connection {
     /// a whole stream, so that it can run again.
     pub fn allow_yield(&self) {
         self.file.lock().lock_state = LockState::MayYield;
+    }
+
+    /// Returns whether the tenant holds too much of SQLite's heap to keep another stream open.
+    pub fn exceeds_idle_heap_share(&self) -> bool {
+        exceeds_idle_share(self.file.lock().volume.get_tenant())
     }
 
     pub fn holds_write_lock(&self) -> bool {

@@ -11,7 +11,7 @@ use std::{
     alloc::{Layout, alloc, dealloc, realloc},
     cell::Cell,
     ffi::{c_int, c_void},
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     ptr,
     sync::{
         LazyLock,
@@ -64,9 +64,9 @@ pub(crate) struct TenantScope {
 }
 
 impl TenantScope {
-    pub fn enter(tenant: &TenantName) -> Self {
+    pub fn enter(tenant: &impl Hash) -> Self {
         Self {
-            outer_index: TENANT_INDEX.replace(TENANT_HASHER.hash_one(tenant) as u16),
+            outer_index: TENANT_INDEX.replace(get_tenant_index(tenant)),
         }
     }
 }
@@ -120,6 +120,17 @@ pub fn set_heap_limit(max_bytes: u64) {
 /// Returns whether an idle connection may keep its caches. They never get over half of the heap.
 pub(crate) fn has_room_for_caches() -> bool {
     USED_BYTES.load(Relaxed) <= MAX_BYTES.load(Relaxed) / 2
+}
+
+/// Returns whether `tenant` holds more than half of the heap that other tenants leave.
+pub(crate) fn exceeds_idle_share(tenant: &TenantName) -> bool {
+    let counters = &TENANT_BYTES[usize::from(get_tenant_index(tenant))];
+    let tenant_bytes: u64 = counters.iter().map(|counter| counter.load(Relaxed)).sum();
+    tenant_bytes > (MAX_BYTES.load(Relaxed)).saturating_sub(USED_BYTES.load(Relaxed))
+}
+
+fn get_tenant_index(tenant: &impl Hash) -> u16 {
+    TENANT_HASHER.hash_one(tenant) as u16
 }
 
 fn get_layout(size: c_int) -> Layout {

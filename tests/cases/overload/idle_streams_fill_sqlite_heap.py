@@ -11,7 +11,7 @@ import sys
 from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.traffic import import_template, run_parallel
 
-CASES = [Case(bug=376, expected_failure="expected the neighbour's read")]
+CASES = [Case(bug=376)]
 RESOURCES = Resources(seconds=40, cores=1, memory_gib=2)
 
 TENANTS = [f"t{index}" for index in range(70)]
