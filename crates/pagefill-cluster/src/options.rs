@@ -262,6 +262,7 @@ impl NodeOptions {
             fill_mb_per_s: self.fill_mb_per_s,
             duplicates_disabled: self.is_disabled(Mechanism::Duplicates),
             scheduler_disabled: self.is_disabled(Mechanism::Scheduler),
+            is_link_shared: true,
         }
     }
 

@@ -104,6 +104,7 @@ impl Arguments {
             fill_mb_per_s: None,
             duplicates_disabled: self.no_duplicates,
             scheduler_disabled: self.no_scheduler,
+            is_link_shared: false,
         }
     }
 

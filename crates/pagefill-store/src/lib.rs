@@ -54,7 +54,7 @@ pub enum Priority {
     Maintenance,
     /// Background fill: under the delay-driven window and [`Tuning::fill_mb_per_s`].
     Fill,
-    /// Import and restore: limited only by the connection count.
+    /// Import and restore: limited only by the connection count, unless [`Tuning::is_link_shared`].
     Bulk,
 }
 

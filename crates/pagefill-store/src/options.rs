@@ -61,6 +61,10 @@ pub struct Tuning {
     /// Admits every request at once. Miss latency then rises to seconds during a fill, so turn it
     /// on only as a benchmark's baseline. See `journal/fill-scheduler.md`.
     pub scheduler_disabled: bool,
+    /// Schedules `Priority::Bulk` as `Priority::Maintenance`. A server turns it on, as its link also
+    /// carries misses and commits. It is off for a command, which has its link to itself and is faster
+    /// without a window. See `journal/bugs/375-download-delays-misses.md`.
+    pub is_link_shared: bool,
 }
 
 /// Returns `endpoint` without a user name and password. Requests do not use them, and errors print the URL.

@@ -120,6 +120,10 @@ impl Request {
         priority: Priority,
     ) -> Result<Arc<Self>, StoreError> {
         client.reachability.lock().record_request(operation);
+        let lane_priority = match priority {
+            Priority::Bulk if client.tuning.is_link_shared => Priority::Maintenance,
+            _ => priority,
+        };
         Ok(Arc::new(Self {
             client: client.clone(),
             key: key.to_owned(),
@@ -127,7 +131,7 @@ impl Request {
             operation,
             priority,
             size,
-            lane: Lane::select(priority, operation, size),
+            lane: Lane::select(lane_priority, operation, size),
             flow_id: compute_flow_id(key),
             created_at: Instant::now(),
             progressed_at: Mutex::new(Instant::now()),

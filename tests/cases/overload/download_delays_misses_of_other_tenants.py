@@ -14,7 +14,7 @@ from support.cluster import SERVER_FLAGS, import_database
 from support.cold_tenant import build_series
 
 CASES = [
-    Case(bug=375, expected_failure="expected another tenant's misses", intermittent="it measures a duration or a rate")
+    Case(bug=375)
 ]
 RESOURCES = Resources(seconds=60, cores=1.5, memory_gib=3)
 

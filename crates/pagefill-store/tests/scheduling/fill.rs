@@ -23,6 +23,20 @@ async fn fill_uses_the_link_without_delaying_misses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bulk_reads_on_a_shared_link_do_not_delay_misses() {
+    for (is_link_shared, expected_range) in [(true, 0..160), (false, 500..u64::MAX)] {
+        let tuning = Tuning {
+            is_link_shared,
+            ..Tuning::default()
+        };
+        let (_, stores) = create_servers(1, tuning);
+        let _reader = Reader::start(&stores[0], "a/a", pagefill_store::Priority::Bulk, 200);
+        let p99 = measure_p99(&stores[0], "b/b", Urgent).await;
+        assert!(expected_range.contains(&(p99 as u64)), "p99 is {p99} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn fill_without_the_scheduler_delays_misses() {
     let (_, stores) = create_servers(
         1,
