@@ -26,6 +26,7 @@ const SHORT_TAIL_RECORD_COUNT: u64 = 12;
 /// slot costs an open one GET. See `journal/store-bill.md`.
 const LONG_TAIL_RECORD_COUNT: u64 = 24;
 const MAX_TAIL_PAGE_COUNT: u64 = 2048;
+const MAX_TAIL_RESPONSE_BYTES: u64 = 8 << 20;
 /// The tail merge absorbs older layers up to this size; beyond it the tail would wait too long.
 const MAX_ABSORBED_PAGE_COUNT: u64 = 2048;
 /// Fewer changed pages than this never call for a merge of their own.
@@ -318,7 +319,8 @@ impl Compactor {
         };
         let (tail_start, tail_record_count) = (manifest.layers.len(), head.count_tail_records());
         let is_tail_full = tail_record_count >= get_due_record_count(manifest.tail_length_hint)
-            || count_pages(&stack.layers[tail_start..]) >= MAX_TAIL_PAGE_COUNT;
+            || count_pages(&stack.layers[tail_start..]) >= MAX_TAIL_PAGE_COUNT
+            || head.count_tail_response_bytes() >= MAX_TAIL_RESPONSE_BYTES;
         let first = match goal {
             CompactionGoal::DueLayers => {
                 choose_due_layers(&stack.layers[..tail_start], first_free)?

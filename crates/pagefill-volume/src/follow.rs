@@ -53,7 +53,8 @@ impl Volume {
         };
         let target = DurableState::from(head);
         let tail = head.stack.get_layers_after(head.manifest.state.txid);
-        let tail_bytes = tail.iter().map(|layer| count_resident_bytes(layer)).sum();
+        let layer_bytes: u64 = tail.iter().map(|layer| count_resident_bytes(layer)).sum();
+        let tail_bytes = layer_bytes + head.count_tail_response_bytes();
         loop {
             let mut state = self.state.write();
             state.tail_charge.set_bytes(tail_bytes);

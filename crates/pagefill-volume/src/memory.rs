@@ -13,6 +13,7 @@
 //!
 //! A limit on changes or tails applies only to volumes that hold at least the mean. A commit's layer
 //! counts toward the tails until it is compacted, and then toward the changes until its checkpoint.
+//! The recorded response of a request with an application's key counts toward the tails too.
 
 use std::sync::{
     Arc,

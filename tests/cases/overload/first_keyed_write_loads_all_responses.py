@@ -17,7 +17,7 @@ from harness import BugFound, Case, Cluster, Resources, Server, run_case
 from support.authentication import create_tenant, start_cluster
 from support.http import build_pipeline, send_http
 
-CASES = [Case(bug=377, expected_failure="raised the server from")]
+CASES = [Case(bug=377)]
 RESOURCES = Resources(seconds=60, cores=2, memory_gib=6)
 FLAGS = ["--page-memory", "256MiB"]
 MAX_PEAK_MIB = 768

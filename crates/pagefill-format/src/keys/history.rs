@@ -41,7 +41,13 @@ pub struct ArchivedKey {
     pub response: Option<Bytes>,
 }
 
-/// The opaque keys of the log records that one compaction has removed from the tail.
+impl ArchivedKey {
+    pub fn count_response_bytes(&self) -> u64 {
+        self.response.as_ref().map_or(0, Bytes::len) as u64
+    }
+}
+
+/// The opaque keys of consecutive log records that a compaction has removed from the tail.
 #[derive(Serialize, Deserialize)]
 pub struct KeyArchive {
     compressed_keys: Bytes,
@@ -327,6 +333,14 @@ impl KeyHistory {
             .range(start..end.max(start))
             .map(|(key, _)| key.clone()))
         .collect()
+    }
+
+    /// Returns the size of the opaque keys' responses from `floor` on. Only a compaction frees them.
+    pub fn count_unarchived_bytes(&self, floor: Position) -> u64 {
+        let keys = self.opaque_keys.keys.iter().rev().map(|(key, _)| key);
+        (keys.take_while(|key| key.position >= floor))
+            .map(ArchivedKey::count_response_bytes)
+            .sum()
     }
 
     /// Returns the position before which the archives must be loaded, if they must.

@@ -89,6 +89,11 @@ impl LogHead {
         (self.keys).remove_expired_keys(self.manifest.state.position, now_ms);
     }
 
+    /// Returns the size of the recorded responses that stay in memory until the tail is compacted.
+    pub fn count_tail_response_bytes(&self) -> u64 {
+        (self.keys).count_unarchived_bytes(self.manifest.state.position)
+    }
+
     /// Returns the number of records after the manifest's floor.
     pub fn count_tail_records(&self) -> u64 {
         let floor = self.manifest.state.position;

@@ -4,24 +4,61 @@
 //! An archive is stored before the manifest whose floor passes its records. So a listing that
 //! follows the read of a manifest has every key before that manifest's floor. Archives outlast their
 //! tenant until they expire, so that no later tenant of the name runs their keys.
+//!
+//! An archive with large responses has an index: a copy without them, from which an owner learns its keys.
+
+use std::collections::HashMap;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagefill_format::{
     ArchivedKey, KeyArchive, KeyQueue, Manifest, OPAQUE_KEY_RETENTION_MS, Position, RequestKey,
     TenantLifecycle, envelope::Envelope,
 };
-use pagefill_store::Priority;
+use pagefill_store::{ListEntry, Priority};
 
 use crate::{Log, StorageError, TenantBucket, bucket::report_corruption, run_blocking};
 
-const READ_CONCURRENCY: usize = 64;
+const MAX_READ_CONCURRENCY: u64 = 64;
+/// The archives that are read at once have about this size together.
+const MAX_READ_BYTES: u64 = 32 << 20;
+/// An archive ends with the log record at which its responses reach this size.
+const MAX_ARCHIVE_RESPONSE_BYTES: u64 = 16 << 20;
+/// Smaller responses cost less to read than an index costs to store.
+const MIN_INDEXED_RESPONSE_BYTES: u64 = 256 << 10;
+const INDEX_SUFFIX: &str = ".index";
 
 /// An archive is named after its last key.
 struct ArchiveName {
     object_key: String,
     position: Position,
     applied_at_ms: u64,
+    byte_count: u64,
+    is_index: bool,
+}
+
+fn choose_read_concurrency(archives: &[ArchiveName]) -> usize {
+    let max_bytes = (archives.iter().map(|archive| archive.byte_count)).fold(1, u64::max);
+    (MAX_READ_BYTES / max_bytes).clamp(1, MAX_READ_CONCURRENCY) as usize
+}
+
+fn count_response_bytes(keys: &[ArchivedKey]) -> u64 {
+    keys.iter().map(ArchivedKey::count_response_bytes).sum()
+}
+
+/// Divides `keys` into archives, between log records.
+fn split_keys(keys: &[ArchivedKey]) -> Vec<Vec<ArchivedKey>> {
+    let (mut archives, mut byte_count) = (Vec::new(), MAX_ARCHIVE_RESPONSE_BYTES);
+    for record_keys in keys.chunk_by(|key, next| key.position == next.position) {
+        if byte_count >= MAX_ARCHIVE_RESPONSE_BYTES {
+            archives.push(Vec::new());
+            byte_count = 0;
+        }
+        let archive = archives.last_mut().expect("the first record begins one");
+        archive.extend_from_slice(record_keys);
+        byte_count += count_response_bytes(record_keys);
+    }
+    archives
 }
 
 fn remove_response(key: ArchivedKey) -> ArchivedKey {
@@ -30,22 +67,25 @@ fn remove_response(key: ArchivedKey) -> ArchivedKey {
 }
 
 impl TenantBucket {
-    /// Returns the archives in the order of the log.
+    /// Returns the archives in the order of the log, each before its index.
     async fn list_key_archives(
         &self,
         priority: Priority,
     ) -> Result<Vec<ArchiveName>, StorageError> {
         let prefix = self.format_key("keys/");
-        let parse_name = |object_key: String| {
-            let (position, time) = object_key.strip_prefix(&prefix)?.split_once('.')?;
+        let parse_name = |entry: ListEntry| {
+            let (position, time) = entry.key.strip_prefix(&prefix)?.split_once('.')?;
+            let index_time = time.strip_suffix(INDEX_SUFFIX);
             Some(ArchiveName {
                 position: Position::parse(position)?,
-                applied_at_ms: time.parse().ok()?,
-                object_key,
+                applied_at_ms: index_time.unwrap_or(time).parse().ok()?,
+                byte_count: entry.size,
+                is_index: index_time.is_some(),
+                object_key: entry.key,
             })
         };
         let entries = self.store.list(&prefix, priority).await?.into_iter();
-        Ok(entries.filter_map(|entry| parse_name(entry.key)).collect())
+        Ok(entries.filter_map(parse_name).collect())
     }
 
     fn has_expired(&self, archive: &ArchiveName) -> bool {
@@ -75,7 +115,7 @@ impl TenantBucket {
             TenantLifecycle::Deleted => archive.position < manifest.state.position,
             _ => archive.position.epoch < manifest.state.first_epoch,
         });
-        let has_archive = !archives.is_empty();
+        let (has_archive, concurrency) = (!archives.is_empty(), choose_read_concurrency(&archives));
         let erase_responses = |name: ArchiveName| async move {
             let object_key = name.object_key.clone();
             let mut keys = match self.read_key_archive(name).await {
@@ -94,17 +134,51 @@ impl TenantBucket {
             self.write_key_archive(&object_key, keys).await
         };
         (stream::iter(archives).map(Ok))
-            .try_for_each_concurrent(READ_CONCURRENCY, erase_responses)
+            .try_for_each_concurrent(concurrency, erase_responses)
             .await?;
         Ok(has_archive)
     }
 
-    async fn add_key_archive(&self, keys: Vec<ArchivedKey>) -> Result<(), StorageError> {
-        let Some(last) = keys.last() else {
-            return Ok(());
-        };
-        let name = format!("keys/{}.{}", last.position, last.applied_at_ms);
-        self.write_key_archive(&self.format_key(name), keys).await
+    /// The archives are stored in order. One can replace another writer's of the same name that begins
+    /// earlier, and the earlier keys must be stored by then.
+    async fn add_key_archives(&self, keys: Vec<ArchivedKey>) -> Result<(), StorageError> {
+        for keys in split_keys(&keys) {
+            let last = keys.last().expect("no archive is empty");
+            let object_key =
+                self.format_key(format!("keys/{}.{}", last.position, last.applied_at_ms));
+            let index = (count_response_bytes(&keys) >= MIN_INDEXED_RESPONSE_BYTES)
+                .then(|| keys.iter().cloned().map(remove_response).collect());
+            let write_index = async {
+                match index {
+                    Some(index) => {
+                        self.write_key_archive(&format!("{object_key}{INDEX_SUFFIX}"), index)
+                            .await
+                    }
+                    None => Ok(()),
+                }
+            };
+            tokio::try_join!(biased; self.write_key_archive(&object_key, keys), write_index)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of each archive in `names`. They are read from its index, if `names` has that.
+    fn read_archived_keys(
+        &self,
+        names: Vec<ArchiveName>,
+    ) -> impl Stream<Item = Result<Vec<ArchivedKey>, StorageError>> {
+        let (indexes, mut archives): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|name| name.is_index);
+        let get_id = |name: &ArchiveName| (name.position, name.applied_at_ms);
+        let mut indexes =
+            HashMap::<_, _>::from_iter(indexes.into_iter().map(|index| (get_id(&index), index)));
+        for archive in &mut archives {
+            if let Some(index) = indexes.remove(&get_id(archive)) {
+                *archive = index;
+            }
+        }
+        let concurrency = choose_read_concurrency(&archives);
+        (stream::iter(archives).map(|name| self.read_key_archive(name))).buffered(concurrency)
     }
 
     async fn write_key_archive(
@@ -139,7 +213,7 @@ impl Log {
             }
             keys
         };
-        self.bucket.add_key_archive(keys).await
+        self.bucket.add_key_archives(keys).await
     }
 
     async fn list_retained_key_archives(&self) -> Result<Vec<ArchiveName>, StorageError> {
@@ -153,9 +227,8 @@ impl Log {
         let Some(gap_end) = self.lock_head().keys.get_gap_end() else {
             return Ok(());
         };
-        let mut archives = stream::iter(self.list_retained_key_archives().await?)
-            .map(|name| self.bucket.read_key_archive(name))
-            .buffered(READ_CONCURRENCY);
+        let mut archives =
+            (self.bucket).read_archived_keys(self.list_retained_key_archives().await?);
         let mut queue = KeyQueue::default();
         while let Some(mut keys) = archives.try_next().await? {
             // A successor's archive can have keys that this head has not reached.
@@ -184,17 +257,16 @@ impl Log {
         };
         let mut keys = Vec::new();
         if start < floor {
-            let archives = self.list_retained_key_archives().await?.into_iter();
-            let mut archives = stream::iter(archives.filter(|name| name.position >= start))
-                .map(|name| self.bucket.read_key_archive(name))
-                .buffered(READ_CONCURRENCY);
+            let mut names = self.list_retained_key_archives().await?;
+            names.retain(|name| name.position >= start);
+            let mut archives = self.bucket.read_archived_keys(names);
             while let Some(archive) = archives.try_next().await? {
                 let is_new = |key: &ArchivedKey| (start..floor).contains(&key.position);
                 keys.extend(archive.into_iter().filter(is_new).map(remove_response));
             }
         }
         keys.extend(tail_keys.into_iter().map(remove_response));
-        destination.add_key_archive(keys).await
+        destination.add_key_archives(keys).await
     }
 
     /// Returns the recorded response of `key`, which has left memory. `position` is that of its log record.
@@ -215,7 +287,8 @@ impl Log {
         position: Position,
     ) -> Result<Option<Bytes>, StorageError> {
         let archives = self.list_retained_key_archives().await?.into_iter();
-        for archive in archives.filter(|archive| archive.position >= position) {
+        for archive in archives.filter(|archive| !archive.is_index && archive.position >= position)
+        {
             let mut keys = self.bucket.read_key_archive(archive).await?.into_iter();
             if let Some(key) = keys.find(|key| key.id.name == name) {
                 return Ok(key.response);

@@ -1,9 +1,9 @@
 //! Idempotency records across a restore in place and a deletion.
 
 use pagefill_format::{
-    IdempotencyRecord, KeyArchive, KeyId, KeyOutcome, RequestKey, envelope::Envelope,
+    IdempotencyRecord, KeyArchive, KeyId, KeyLookup, KeyOutcome, RequestKey, envelope::Envelope,
 };
-use pagefill_storage::{IdempotencyLookup, RestoreTarget};
+use pagefill_storage::{CompactionGoal, IdempotencyLookup, RestoreTarget};
 
 use crate::support::*;
 
@@ -64,4 +64,54 @@ async fn last_archive_of_a_deleted_tenant_has_no_responses() {
         .unwrap();
     let actual = Vec::from_iter(keys.into_iter().map(|key| (key.id, key.response)));
     assert_eq!(actual, [(KEY.id, None)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_with_large_responses_are_loaded_without_them() {
+    let mut owner = Owner::create(DAY).await;
+    let create_key = |name| RequestKey {
+        id: KeyId { name, content: 2 },
+        origin: None,
+    };
+    let mut body = vec![0; 9 << 20];
+    fastrand::Rng::with_seed(1).fill(&mut body);
+    let outcome = KeyOutcome::Response(body.into());
+    for name in 0..3 {
+        let record = create_key(name).create_record(&outcome);
+        owner.commit_idempotency_record(record).await;
+    }
+    assert!(owner.log.lock_head().count_tail_response_bytes() > 27 << 20);
+    // Three records are due for the size of their responses.
+    owner.compact(CompactionGoal::DueTail).await;
+    assert_eq!(owner.log.lock_head().count_tail_response_bytes(), 0);
+    let (indexes, archives): (Vec<_>, Vec<_>) =
+        (owner.list_keys("keys/").await.into_iter()).partition(|key| key.ends_with(".index"));
+    assert_eq!((indexes.len(), archives.len()), (2, 2));
+
+    // A read of the second archive would fail.
+    let damage = owner.store.put(&archives[1], "damaged".into(), PRIORITY);
+    damage.await.unwrap();
+    let log = open_log(&owner.store, &owner.name).await.unwrap();
+    log.load_key_archives().await.unwrap();
+    let look_up_key = |name| {
+        let head = log.lock_head();
+        head.keys.look_up_key(&create_key(name), &head.state)
+    };
+    assert!(matches!(
+        look_up_key(2),
+        KeyLookup::Found {
+            position: Some(_),
+            ..
+        }
+    ));
+    let KeyLookup::Found {
+        response: None,
+        position,
+        ..
+    } = look_up_key(1)
+    else {
+        panic!("the key must be known without its response")
+    };
+    let response = log.read_key_response(create_key(1), position).await;
+    assert!(KeyOutcome::decode(&response.unwrap().unwrap()).unwrap() == outcome);
 }
