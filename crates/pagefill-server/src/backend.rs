@@ -65,8 +65,14 @@ pub trait Backend: Send + Sync {
         None
     }
 
-    /// Notes that the client of the stream of `baton` is alive.
-    async fn send_heartbeat(&self, _tenant: &TenantName, _baton: Baton) {}
+    /// Notes that the client of the stream of `baton` is alive. Fails if that stream is known to have expired.
+    async fn send_heartbeat(
+        &self,
+        _tenant: &TenantName,
+        _baton: Baton,
+    ) -> Result<(), RequestError> {
+        Ok(())
+    }
 
     /// Returns the refusal that the tenant's next request on a new stream would get for lack of CPU.
     fn refuse_early(&self, _tenant: &TenantName) -> Option<BoxFuture<'static, RequestError>> {
@@ -129,7 +135,7 @@ impl Backend for Node {
         Some(Node::create_client_routes(self))
     }
 
-    async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {
+    async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) -> Result<(), RequestError> {
         Node::send_heartbeat(self, tenant, baton).await
     }
 }

@@ -5,6 +5,7 @@
 //! keeps that record itself, so its requests are forwarded unchanged.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -17,7 +18,7 @@ use pagefill_cluster::Baton;
 use pagefill_format::{RequestId, TenantName};
 use pagefill_hrana::{Batch, PipelineRequest};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{ApiError, ErrorKind};
 
@@ -62,9 +63,16 @@ fn convert_error(error: Error) -> ApiError {
 
 type StreamKey = (TenantName, RequestId);
 
-struct IdleStreams {
-    streams: HashMap<StreamKey, (RelayedStream, Instant)>,
-    swept_at: Instant,
+/// Each with the time of its last request.
+type IdleStreams = Mutex<HashMap<StreamKey, (RelayedStream, Instant)>>;
+
+/// Runs until the proxy is dropped.
+async fn remove_expired_streams(idle_streams: Weak<IdleStreams>) {
+    while let Some(streams) = idle_streams.upgrade() {
+        (streams.lock()).retain(|_, (_, used_at)| used_at.elapsed() < STREAM_IDLE_TIMEOUT);
+        drop(streams);
+        sleep(STREAM_IDLE_TIMEOUT / 8).await;
+    }
 }
 
 type ConfigFactory = Box<dyn Fn(&TenantName) -> Result<Config, Error> + Send + Sync>;
@@ -73,7 +81,7 @@ pub struct Proxy {
     client: Client,
     create_config: ConfigFactory,
     configs: Mutex<HashMap<TenantName, Config>>,
-    idle_streams: Mutex<IdleStreams>,
+    idle_streams: Arc<IdleStreams>,
 }
 
 /// A stream with a request in flight. Unless that finds it expired, it returns under its baton.
@@ -110,12 +118,8 @@ impl Drop for ActiveStream<'_> {
         let Some((id, stream)) = self.id.zip(self.stream.take()) else {
             return;
         };
-        let (mut idle, now) = (self.proxy.idle_streams.lock(), Instant::now());
-        if now - idle.swept_at > STREAM_IDLE_TIMEOUT / 8 {
-            (idle.streams).retain(|_, (_, used_at)| now - *used_at < STREAM_IDLE_TIMEOUT);
-            idle.swept_at = now;
-        }
-        (idle.streams).insert((self.tenant.clone(), id), (stream, now));
+        let key = (self.tenant.clone(), id);
+        (self.proxy.idle_streams.lock()).insert(key, (stream, Instant::now()));
     }
 }
 
@@ -124,14 +128,13 @@ impl Proxy {
         client: Client,
         create_config: impl Fn(&TenantName) -> Result<Config, Error> + Send + Sync + 'static,
     ) -> Self {
+        let idle_streams = Arc::default();
+        tokio::spawn(remove_expired_streams(Arc::downgrade(&idle_streams)));
         Self {
             client,
             create_config: Box::new(create_config),
             configs: Mutex::default(),
-            idle_streams: Mutex::new(IdleStreams {
-                streams: HashMap::new(),
-                swept_at: Instant::now(),
-            }),
+            idle_streams,
         }
     }
 
@@ -163,11 +166,7 @@ impl Proxy {
                 ));
             }
             Some(id) => {
-                let entry = self
-                    .idle_streams
-                    .lock()
-                    .streams
-                    .remove(&(tenant.clone(), id));
+                let entry = self.idle_streams.lock().remove(&(tenant.clone(), id));
                 let message =
                     "the stream has expired, or belongs to another proxy; this request was not run";
                 entry

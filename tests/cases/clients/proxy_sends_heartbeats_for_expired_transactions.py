@@ -10,7 +10,7 @@ from harness import BugFound, Case, Cluster, Resources, Server, Stream, run_case
 from support.proxy import start_proxy
 from support.tenant import start_group
 
-CASES = [Case(bug=384, expected_failure="expected no heartbeats")]
+CASES = [Case(bug=384)]
 RESOURCES = Resources(seconds=90)
 
 

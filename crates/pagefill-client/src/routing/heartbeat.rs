@@ -13,7 +13,7 @@ use crate::request::Request;
 
 pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(600);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the heartbeats of a transaction that its application has forgotten.
+/// Bounds the heartbeats of a transaction that its application has forgotten, if its server reports no expiry.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(600);
 
 /// Other runtimes run no task between two calls of a blocking connection.
@@ -42,10 +42,13 @@ impl Router {
                 let (request, deadline) =
                     (Request::heartbeat(), Instant::now() + HEARTBEAT_TIMEOUT);
                 let body = request.encode_body(Some(&baton));
-                _ = Box::pin(
+                let result = Box::pin(
                     Delivery::new(&router, &request, body, Safety::default(), deadline).run(),
                 )
                 .await;
+                if result.is_err_and(|failure| failure.error.code() == "STREAM_EXPIRED") {
+                    return;
+                }
             }
         });
         Some(Heartbeats(task.abort_handle()))

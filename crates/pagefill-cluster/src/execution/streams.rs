@@ -23,6 +23,8 @@ use crate::{
 
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_STREAM_COUNT: usize = 256;
+/// A tenant may have this many however much memory it holds, so that it can free some.
+const MIN_STREAM_COUNT: usize = 4;
 /// A handover expires no transaction that is younger than this.
 const TRANSACTION_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
@@ -262,19 +264,33 @@ impl Streams {
         }
     }
 
-    pub fn record_heartbeat(&self, stream_id: RequestId) {
-        if let Some(stream) = self.suspended.lock().get_mut(&stream_id)
-            && let Some(client) = &mut stream.client
-        {
+    /// Returns false if the stream has expired, or a request has used its baton.
+    pub fn record_heartbeat(&self, stream_id: RequestId) -> bool {
+        let mut streams = self.suspended.lock();
+        let Some(stream) = streams.get_mut(&stream_id) else {
+            return false;
+        };
+        if let Some(client) = &mut stream.client {
             client.heard_at = Instant::now();
         }
+        true
     }
 
+    /// Fails if the tenant may open no further stream.
     pub fn check_capacity(&self) -> Result<(), RequestError> {
-        let message = || format!("the tenant has {MAX_STREAM_COUNT} open streams");
-        (self.suspended.lock().len() < MAX_STREAM_COUNT)
-            .then_some(())
-            .ok_or_else(|| ErrorKind::Overloaded.with_message(message()))
+        let streams = self.suspended.lock();
+        let message = match streams.values().nth(MIN_STREAM_COUNT - 1) {
+            _ if streams.len() >= MAX_STREAM_COUNT => {
+                format!("the tenant has {MAX_STREAM_COUNT} open streams")
+            }
+            Some(stream) if stream.connection.exceeds_idle_heap_share() => format!(
+                "the tenant has {} open streams, and uses half of the max-sqlite-heap-size that \
+                 other tenants leave",
+                streams.len()
+            ),
+            _ => return Ok(()),
+        };
+        Err(ErrorKind::Overloaded.with_message(message))
     }
 
     /// Keeps `connection` for the request whose baton has `stream_id`.

@@ -121,12 +121,12 @@ impl Node {
             TenantRequest::RenewKey { name, deadline_ms } => {
                 self.executor.handle_renewal(tenant, name, deadline_ms)
             }
-            TenantRequest::Heartbeat(stream_id) => {
-                if let Some((_, owner)) = self.replicas.find_owner(tenant) {
-                    owner.get_sessions().streams.record_heartbeat(stream_id);
+            TenantRequest::Heartbeat(stream_id) => match self.replicas.find_owner(tenant) {
+                Some((_, owner)) if !owner.get_sessions().streams.record_heartbeat(stream_id) => {
+                    Reply::Refused
                 }
-                Reply::Done
-            }
+                _ => Reply::Done,
+            },
             TenantRequest::Acquire {
                 prefetch,
                 known_route,

@@ -282,7 +282,11 @@ impl Node {
     }
 
     /// Tells the owner that the client of the stream of `baton` is alive.
-    pub async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {
+    pub async fn send_heartbeat(
+        &self,
+        tenant: &TenantName,
+        baton: Baton,
+    ) -> Result<(), RequestError> {
         self.router.send_heartbeat(tenant, baton).await
     }
 

@@ -66,10 +66,15 @@ impl Router {
         Err(ErrorKind::Unavailable.with_message(message))
     }
 
-    /// A lost heartbeat costs at most the transaction, so it is not retried.
-    pub async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) {
+    /// A lost heartbeat costs at most the transaction, so it is not retried. It fails only if the owner
+    /// has no stream for `baton`, and never will.
+    pub async fn send_heartbeat(
+        &self,
+        tenant: &TenantName,
+        baton: Baton,
+    ) -> Result<(), RequestError> {
         let Some((epoch, stream_id)) = baton.stream else {
-            return;
+            return Ok(());
         };
         if (self.routes.get_route(tenant)).is_none_or(|route| route.position.epoch < epoch) {
             _ = self.request_owner(tenant, None, false).await;
@@ -77,11 +82,16 @@ impl Router {
         if let Some(route) = self.routes.get_route(tenant)
             && let Some((receiver, request)) =
                 self.address_owner(tenant, &route, TenantRequest::Heartbeat(stream_id))
+            && let Some(Reply::Refused) =
+                (self
+                    .peers
+                    .call_with_timeout(&receiver, request, FAILURE_TIMEOUT))
+                .await
+            && route.position.epoch >= epoch
         {
-            (self
-                .peers
-                .call_with_timeout(&receiver, request, FAILURE_TIMEOUT))
-            .await;
+            let message = "the stream has expired, or a request has used this baton";
+            return Err(ErrorKind::StreamExpired.with_message(message));
         }
+        Ok(())
     }
 }

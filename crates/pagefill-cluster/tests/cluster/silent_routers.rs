@@ -147,7 +147,8 @@ async fn transaction_keeps_the_write_lock_until_its_heartbeats_stop() {
             (cluster
                 .get_node(router)
                 .send_heartbeat(&cluster.tenant, baton))
-            .await;
+            .await
+            .unwrap();
         }
         Instant::now()
     };
@@ -158,4 +159,14 @@ async fn transaction_keeps_the_write_lock_until_its_heartbeats_stop() {
     let (stopped_at, written_at) = tokio::join!(send_heartbeats, write);
     let wait = written_at - stopped_at;
     assert!((100 * MILLISECOND..MAX_WAIT).contains(&wait), "{wait:?}");
+    for index in [owner, router] {
+        let result = cluster
+            .get_node(index)
+            .send_heartbeat(&cluster.tenant, baton)
+            .await;
+        assert_eq!(
+            result.unwrap_err().kind,
+            pagefill_cluster::ErrorKind::StreamExpired
+        );
+    }
 }

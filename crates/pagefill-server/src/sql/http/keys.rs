@@ -262,7 +262,7 @@ pub(super) async fn serve_heartbeat(
 ) -> Result<StatusCode, ApiError> {
     let baton = Baton::decode(&body.baton)?;
     if let Some(backend) = state.backend.get_local() {
-        backend.send_heartbeat(&tenant, baton).await;
+        backend.send_heartbeat(&tenant, baton).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
