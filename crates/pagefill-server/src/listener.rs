@@ -1,6 +1,7 @@
 //! The client listener: TCP, optional TLS, and HTTP/1.1 with upgrades.
 
 mod certificate;
+mod connection_table;
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,6 +30,8 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use self::certificate::CertificateFiles;
+pub(crate) use self::connection_table::ConnectionUsage;
+use self::connection_table::{ConnectionTable, CountedStream, compute_max_connection_count};
 use crate::AppState;
 use crate::client_socket::{ClientSocket, ReadLimit};
 use crate::direct::DirectRoute;
@@ -80,7 +83,13 @@ impl Listener {
 
     /// Serves `router` until `state.shutdown` is cancelled and all of `state.tasks` have finished.
     pub async fn serve(self, router: Router, state: AppState) {
-        let spawn_connection = |stream| {
+        let connections = ConnectionTable::new(compute_max_connection_count());
+        let spawn_connection = |stream: TcpStream| {
+            if let Err(error) = stream.set_nodelay(true) {
+                return tracing::debug!(%error, "client connection failed");
+            }
+            let stream = connections.add_connection(stream);
+            let usage = stream.usage.clone();
             // A connection that is accepted during the drain may be idle until the listener closes.
             let shutdown = match state.http_drain.started.is_cancelled() {
                 true => &state.shutdown,
@@ -90,7 +99,7 @@ impl Listener {
             let shutdown = shutdown.clone();
             let connection = serve_connection(stream, tls, router.clone(), state.clone(), shutdown);
             state.tasks.spawn(async {
-                if let Err(error) = connection.await {
+                if let Err(error) = usage.enter_scope(connection).await {
                     tracing::debug!(error = format!("{error:#}"), "client connection failed");
                 }
             });
@@ -102,7 +111,10 @@ impl Listener {
                 () = state.shutdown.cancelled() => break,
             };
             match accepted {
-                Ok((stream, _)) => spawn_connection(stream),
+                Ok((stream, _)) => {
+                    connections.make_room().await;
+                    spawn_connection(stream);
+                }
                 Err(_) if state.shutdown.is_cancelled() => break,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client connection");
@@ -143,13 +155,12 @@ async fn close_listener(
 }
 
 async fn serve_connection(
-    stream: TcpStream,
+    stream: CountedStream<TcpStream>,
     tls: Option<TlsAcceptor>,
     router: Router,
     state: AppState,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    stream.set_nodelay(true)?;
     match tls {
         Some(tls) => {
             let stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
@@ -167,7 +178,9 @@ pub(crate) async fn serve_http(
 ) -> Result<()> {
     let read_limit = ReadLimit::default();
     let socket = ClientSocket::new(stream, read_limit.clone(), IDLE_TIMEOUT);
+    let usage = ConnectionUsage::find_current();
     let service = service_fn(|request: Request<Incoming>| {
+        usage.iter().for_each(|usage| usage.record_request());
         let mut request = request.map(Body::new);
         match DirectRoute::match_request(&state, &request) {
             Some(route) => Either::Left(route.serve_request(&state, request).map(Ok)),

@@ -11,13 +11,14 @@ const DURATION_BUCKETS: [f64; 17] = [
     600.0,
 ];
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
-const RARE_EVENT_COUNTERS: [&str; 16] = [
+const RARE_EVENT_COUNTERS: [&str; 17] = [
     "pagefill_abandoned_transactions_total",
     "pagefill_accepted_data_losses_total",
     "pagefill_collection_failures_total",
     "pagefill_compaction_failures_total",
     "pagefill_corrupt_reads_total",
     "pagefill_damaged_local_pages_total",
+    "pagefill_evicted_connections_total",
     "pagefill_evicted_pages_total",
     "pagefill_idle_closures_total",
     "pagefill_majority_lease_lapses_total",

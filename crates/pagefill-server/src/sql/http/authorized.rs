@@ -13,6 +13,7 @@ use super::keys::{convert_deadline, parse_key, parse_limits};
 use super::refused_drivers::{check_python_request, identify_driver};
 use super::scheduling::{may_refuse_unparsed, parse_deadline};
 use crate::buffer_budget::Reservation;
+use crate::listener::ConnectionUsage;
 use crate::request_body::{discard_chunks, read_body};
 use crate::sql::json::parse_json;
 use crate::sql::tenant::Tenant;
@@ -57,6 +58,9 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
                 return Err(error.into());
             }
         };
+        if let Some(connection) = ConnectionUsage::find_current() {
+            connection.set_tenant(&tenant);
+        }
         let deadline = parse_deadline(&parts.headers);
         let token = get_bearer_token(&parts.headers);
         let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant);

@@ -38,6 +38,7 @@ use self::output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messa
 use self::router::{Request, Route, Router};
 use self::stream::{Job, Operation};
 use crate::client_socket::ReadLimit;
+use crate::listener::ConnectionUsage;
 use crate::sql::MAX_REQUEST_BYTES;
 use crate::sql::client_state::ClientState;
 use crate::sql::json::parse_json;
@@ -135,14 +136,14 @@ pub(super) async fn accept_upgrade(
     }
     // Its token arrives in `hello`.
     let ClientState(state) = ClientState::new(state, &Default::default());
-    let task_token = state.tasks.token();
+    let (task_token, usage) = (state.tasks.token(), ConnectionUsage::find_current());
     Ok(upgrade
         .read_buffer_size(16 << 10)
         .max_message_size(MAX_REQUEST_BYTES)
         .max_frame_size(MAX_REQUEST_BYTES)
         .on_upgrade(|socket| async move {
             read_limit.set(MAX_UNCONFIRMED_BYTES);
-            serve_socket(socket, state, tenant, read_limit).await;
+            serve_socket(socket, state, tenant, read_limit, usage).await;
             drop(task_token);
         }))
 }
@@ -152,6 +153,7 @@ async fn serve_socket(
     state: AppState,
     tenant: TenantName,
     read_limit: ReadLimit,
+    usage: Option<Arc<ConnectionUsage>>,
 ) {
     let (mut sink, mut source) = socket.split();
     let socket = Arc::new(SocketState {
@@ -174,6 +176,7 @@ async fn serve_socket(
         grant: None,
         is_confirmed: false,
         read_limit,
+        usage,
         outgoing,
     };
     // The channel closes once reading has stopped and every accepted request has been answered.
@@ -213,6 +216,7 @@ struct Connection {
     grant: Option<Grant>,
     is_confirmed: bool,
     read_limit: ReadLimit,
+    usage: Option<Arc<ConnectionUsage>>,
     router: Router,
     outgoing: mpsc::Sender<Outgoing>,
 }
@@ -326,6 +330,7 @@ impl Connection {
         let SocketState { state, tenant, .. } = &*self.socket;
         let grant = (state.authenticator).authorize_tenant(token.as_deref(), tenant)?;
         self.grant = Some(grant);
+        self.usage.iter().for_each(|usage| usage.set_tenant(tenant));
         state.backend.set_token(&token);
         *self.socket.token.lock() = token;
         *self.socket.latest_grant.lock() = self.grant;
