@@ -1,6 +1,14 @@
-# Bug 379: a small upload takes unlimited memory, disk or time
+# Bug 379: a small upload took unlimited memory, disk or time
 
-- **Status:** open. No fix has been tried.
+- **Status:** fixed.
 - **Found by:** a model-run check of tokens and bad input.
 - **Case:** `tests/cases/overload/upload_exceeds_temporary_size.py`, `tests/cases/overload/upload_exhausts_memory.py`.
-- **Cause:** the checks of an uploaded file have no limit and no deadline.
+- **Symptom:** a file of 8 KiB took 3 GiB in 10 s, also after its client had left. Another filled `TMPDIR`. Four that never ended blocked all downloads.
+- **Cause:** the checks of an uploaded file had no limit and no deadline.
+- **Fix:**
+  - Time: the checks get `--statement-timeout` and 2 s for each MiB. After that, or after a disconnect, the progress handler interrupts them, every allocation of SQLite's on their thread fails, and their child is killed. The allocator reaches the compiler and the checks' own in-memory connections, which no progress handler does. Downloads have their own permits.
+  - Memory: all checks share one tenant's part of SQLite's heap, the child has a heap of 512 MiB, and `import` that of a default server. Programs are compared by a hash, and findings are examined as they arrive.
+  - Disk: the journal, the log, the sorts and the growth of the file count toward the transfers' share of bug 380. The sorts used to be charged to the thread's previous tenant.
+- **Not chosen:** one child for all checks, with resource limits. The checksums that verify the file are in the server's memory.
+- **Test:** `checks_of_an_upload_have_limits_on_time_disk_and_memory` in `crates/pagefill/tests/cli/provisioning.rs`.
+- **Limits:** a single call that does not allocate, such as `instr` on huge values, keeps its thread and one of the four permits of uploads until it returns. Its client has had its error by then. `import --store` has no timeout.

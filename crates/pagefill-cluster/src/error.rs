@@ -95,6 +95,7 @@ impl From<StorageError> for RequestError {
             StorageError::NoRestorePoint { .. } => ErrorKind::InvalidRequest,
             StorageError::CreationUnknown { .. } => ErrorKind::OutcomeUnknown,
             StorageError::TenantExists(_) => ErrorKind::TenantExists,
+            StorageError::TransferSpaceBusy(_) => ErrorKind::Overloaded,
             _ => ErrorKind::Unavailable,
         };
         kind.with_message(error)

@@ -3,9 +3,10 @@
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use pagefill_format::btree::{DATABASE_HEADER_BYTES, DatabaseHeader};
-use pagefill_scratch::VerifiedFile;
+use pagefill_scratch::{TRANSFER_ACCOUNT, VerifiedFile, set_temporary_file_tenant};
+use pagefill_sql::{StopCondition, is_thread_stopped, run_until_stopped};
 use pagefill_sqlite::{FileError, TemporaryDatabase};
 
 use crate::check::{CheckOptions, check_database, rebuild_full_text_indexes};
@@ -18,7 +19,11 @@ const PROGRESS_INTERVAL: i32 = 10_000;
 pub enum UploadError {
     /// The server's temporary file has failed.
     File(anyhow::Error),
+    /// The files of a repair exceed the limit on temporary files.
+    TooLarge(anyhow::Error),
     Refused(anyhow::Error),
+    /// `should_stop` holds.
+    Stopped,
 }
 
 /// SQLite would read a missing part of the last page as zeros, and an empty file as an empty database.
@@ -44,13 +49,14 @@ fn check_length(file: &VerifiedFile) -> anyhow::Result<()> {
 pub fn check_upload(
     file: Arc<VerifiedFile>,
     options: CheckOptions,
-    should_stop: impl FnMut() -> bool + Send + 'static,
+    should_stop: StopCondition,
 ) -> Result<(), UploadError> {
+    set_temporary_file_tenant(TRANSFER_ACCOUNT.into());
     let check = || {
         check_length(&file)?;
         let is_changed =
             TemporaryDatabase::new(file.clone())?.use_connection(|mut connection| {
-                connection.progress_handler(PROGRESS_INTERVAL, Some(should_stop))?;
+                connection.progress_handler(PROGRESS_INTERVAL, Some(is_thread_stopped))?;
                 check_not_fenced(&connection)?;
                 let stale_indexes = check_database(&connection, options)?;
                 rebuild_full_text_indexes(&connection, &stale_indexes)?;
@@ -62,10 +68,16 @@ pub fn check_upload(
             false => Ok(()),
         }
     };
-    check().map_err(
-        |error| match error.is::<FileError>() || error.is::<std::io::Error>() {
-            true => UploadError::File(error),
-            false => UploadError::Refused(error),
-        },
-    )
+    let result = run_until_stopped(should_stop.clone(), check);
+    // Some checks take an error of SQLite's for a property of the schema, so even a success is void.
+    if should_stop() {
+        return Err(UploadError::Stopped);
+    }
+    let result = result.unwrap_or_else(|| Err(anyhow!("the checks have run out of memory")));
+    result.map_err(|error| match error.downcast_ref() {
+        Some(FileError::TemporaryLimit(_)) => UploadError::TooLarge(error),
+        Some(_) => UploadError::File(error),
+        None if error.is::<std::io::Error>() => UploadError::File(error),
+        None => UploadError::Refused(error),
+    })
 }

@@ -10,8 +10,12 @@ use std::{
 
 use parking_lot::Mutex;
 
-/// One tenant, named by a `K`, may use half of it. It never waits, as the holders of the budget
-/// may be waiting for the caller.
+/// A tenant may hold this many bytes for each that stays free.
+const TENANT_BYTES_PER_FREE_BYTE: u64 = 7;
+
+/// One tenant, named by a `K`, may use half of it, and 7/8 of what the others leave. So the tenants
+/// that hold most are refused first. It never waits, as the holders of the budget may be waiting for
+/// the caller.
 pub struct ByteBudget<K> {
     max_bytes: AtomicU64,
     usage: Mutex<Usage<K>>,
@@ -70,6 +74,15 @@ impl<K: Ord + Clone> ByteBudget<K> {
 }
 
 impl<K: Ord + Clone> Reservation<K> {
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Returns the sum of the tenant's reservations.
+    pub fn get_tenant_bytes(&self) -> u64 {
+        *(self.budget.usage.lock().tenant_bytes.get(&self.tenant)).unwrap_or(&0)
+    }
+
     /// Fails, and changes nothing, if `byte_count` bytes exceed a limit and are not the only ones
     /// in its scope. A reservation never shrinks.
     pub fn extend_to(&mut self, byte_count: u64) -> Result<(), BudgetScope> {
@@ -79,13 +92,15 @@ impl<K: Ord + Clone> Reservation<K> {
         let (added_bytes, mut usage) = (byte_count - self.byte_count, self.budget.usage.lock());
         let tenant_bytes = usage.tenant_bytes.get(&self.tenant).unwrap_or(&0) + added_bytes;
         let total_bytes = usage.total_bytes + added_bytes;
-        for (scope, used_bytes) in [
-            (BudgetScope::Tenant, tenant_bytes),
-            (BudgetScope::Server, total_bytes),
-        ] {
-            if used_bytes > self.budget.get_max_bytes(scope).max(byte_count) {
-                return Err(scope);
-            }
+        if tenant_bytes > (self.budget.get_max_bytes(BudgetScope::Tenant)).max(byte_count) {
+            return Err(BudgetScope::Tenant);
+        }
+        let free_bytes =
+            (self.budget.get_max_bytes(BudgetScope::Server)).saturating_sub(total_bytes);
+        if total_bytes > byte_count
+            && tenant_bytes > free_bytes.saturating_mul(TENANT_BYTES_PER_FREE_BYTE)
+        {
+            return Err(BudgetScope::Server);
         }
         usage.tenant_bytes.insert(self.tenant.clone(), tenant_bytes);
         (usage.total_bytes, self.byte_count) = (total_bytes, byte_count);
@@ -121,8 +136,10 @@ mod tests {
         assert_eq!(first.extend_to(30), Ok(()));
         assert_eq!(second.extend_to(21), Err(BudgetScope::Tenant));
         assert_eq!(second.extend_to(20), Ok(()));
-        assert_eq!(third.extend_to(50), Ok(()));
-        assert_eq!(fourth.extend_to(1), Err(BudgetScope::Server));
+        assert_eq!(third.extend_to(44), Err(BudgetScope::Server));
+        assert_eq!(third.extend_to(43), Ok(()));
+        assert_eq!(fourth.extend_to(7), Err(BudgetScope::Server));
+        assert_eq!(fourth.extend_to(6), Ok(()));
         drop(first);
         assert_eq!(fourth.extend_to(30), Ok(()));
         drop((second, third, fourth));

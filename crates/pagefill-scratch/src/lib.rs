@@ -13,5 +13,8 @@ mod verified_file;
 pub use call_monitor::{FileCall, FileCallMonitor};
 pub use probe::is_directory_writable;
 pub use spooled_file::SpooledFile;
-pub use temporary_space::{TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit};
+pub use temporary_space::{
+    DataDiskSpace, TRANSFER_ACCOUNT, TemporarySpace, set_temporary_file_tenant,
+    set_temporary_size_limit,
+};
 pub use verified_file::{FileReader, VerifiedFile};

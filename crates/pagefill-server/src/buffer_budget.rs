@@ -58,13 +58,14 @@ impl BufferBudget {
         let Err(scope) = reservation.extend_to(byte_count as u64) else {
             return Ok(Arc::new(reservation));
         };
-        let owner = match scope {
-            BudgetScope::Tenant => "tenant",
-            BudgetScope::Server => "server",
+        let (owner, share) = match scope {
+            BudgetScope::Tenant => ("tenant", ""),
+            BudgetScope::Server => ("server", ", less what is kept for other tenants"),
         };
         let max_size = ByteSize(self.confirmed.get_max_bytes(scope));
-        let message =
-            format!("the {owner}'s unanswered requests and unread responses exceed {max_size}");
+        let message = format!(
+            "the {owner}'s unanswered requests and unread responses exceed {max_size}{share}"
+        );
         Err(ErrorKind::Overloaded.with_message(message).into())
     }
 

@@ -3,10 +3,13 @@
 //! SQLite calls back only in loops of its virtual machine, and bounds no recursion by the stack that
 //! it uses. But compiling, and nearly every long function, allocates as it goes.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefill_runtime::inline;
+
+use crate::executor::catch_allocation_failure;
 
 /// The stack of every thread that may use a connection. Its pages are not touched until needed.
 ///
@@ -21,6 +24,9 @@ const REFUSAL_INTERVAL: Duration = Duration::from_millis(100);
 const BYTES_PER_CLOCK_CHECK: usize = 64 << 10;
 /// Some functions take quadratic time in a value, and cannot be interrupted.
 const MAX_INLINE_ALLOCATION_BYTES: usize = 24 << 10;
+
+/// Once it has returned true, it always does.
+pub type StopCondition = Arc<dyn Fn() -> bool + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Refusal {
@@ -42,6 +48,7 @@ thread_local! {
         Cell::new(State { stack_base: 0, unchecked_bytes: 0, deadline: None, refusal: None })
     };
     static MAY_USE_RESERVE: Cell<bool> = const { Cell::new(false) };
+    static SHOULD_STOP: RefCell<Option<StopCondition>> = const { RefCell::new(None) };
 }
 
 fn update_state<T>(update: impl FnOnce(&mut State) -> T) -> T {
@@ -65,6 +72,9 @@ pub fn admit_allocation(byte_count: usize) -> bool {
         }
         state.unchecked_bytes += byte_count;
         if state.unchecked_bytes >= BYTES_PER_CLOCK_CHECK {
+            if is_thread_stopped() {
+                return false;
+            }
             state.unchecked_bytes = 0;
             if state
                 .deadline
@@ -104,6 +114,21 @@ pub(crate) fn guard_allocations<T>(
     let _outer = OuterState(STATE.get());
     update_state(|state| (state.deadline, state.refusal) = (deadline, None));
     (run(), STATE.get().refusal)
+}
+
+/// Calls `run`, in which every allocation of SQLite's fails soon after `should_stop` holds, on any
+/// connection. Returns `None` if `run` has panicked, as `rusqlite` can then.
+pub fn run_until_stopped<T>(should_stop: StopCondition, run: impl FnOnce() -> T) -> Option<T> {
+    let outer_condition = SHOULD_STOP.replace(Some(should_stop));
+    let result = catch_allocation_failure(run);
+    SHOULD_STOP.set(outer_condition);
+    result.ok()
+}
+
+/// Returns whether the condition of [`run_until_stopped`] holds.
+pub fn is_thread_stopped() -> bool {
+    let condition = SHOULD_STOP.try_with(|condition| condition.borrow().clone());
+    matches!(condition, Ok(Some(should_stop)) if should_stop())
 }
 
 /// Returns whether an allocation of this thread may exceed its tenant's share of the heap.

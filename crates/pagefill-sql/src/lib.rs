@@ -36,7 +36,8 @@ mod verification;
 use pagefill_hrana::{lexer, pragma};
 
 pub use allocation_guard::{
-    HeapReserveScope, SQL_THREAD_STACK_BYTES, admit_allocation, may_use_heap_reserve,
+    HeapReserveScope, SQL_THREAD_STACK_BYTES, StopCondition, admit_allocation, is_thread_stopped,
+    may_use_heap_reserve, run_until_stopped,
 };
 pub use client_patterns::{
     DiscardedState, answer_rollback, answer_savepoint_rollback, find_discarded_state,

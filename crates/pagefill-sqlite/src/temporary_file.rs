@@ -8,15 +8,15 @@ use std::{
 };
 
 use pagefill_runtime::inline;
+use pagefill_scratch::DataDiskSpace;
 use pagefill_sql::{TemporaryFile, record_temporary_file_error};
 use pagefill_volume::{ScratchFile, Volume, VolumeError};
 use parking_lot::Mutex;
 
 use crate::vfs::{DatabaseFile, FileError, SharedFile};
 
-/// A file beside a database may be this many times as large, or `MIN_LARGE_FILE_LIMIT`.
+/// The files beside a database count toward `--max-temporary-size` once they are this many times as large.
 const LARGE_FILE_SIZE_RATIO: u64 = 4;
-const MIN_LARGE_FILE_LIMIT: u64 = 4 << 30;
 
 thread_local! {
     /// SQLite does not say which connection opens a temporary file.
@@ -26,7 +26,7 @@ thread_local! {
 #[derive(Clone)]
 struct LargeFileSpace {
     directory: PathBuf,
-    max_bytes: u64,
+    allowance_bytes: u64,
 }
 
 /// Makes this thread create its files beside `volume`, if its database of `database_bytes` is large.
@@ -35,7 +35,7 @@ pub(crate) fn allow_large_files(volume: &Volume, database_bytes: u64) {
     if database_bytes > volume.get_spill_threshold() {
         LARGE_FILE_SPACE.set(Some(LargeFileSpace {
             directory: volume.get_scratch_directory().to_owned(),
-            max_bytes: (LARGE_FILE_SIZE_RATIO * database_bytes).max(MIN_LARGE_FILE_LIMIT),
+            allowance_bytes: LARGE_FILE_SIZE_RATIO * database_bytes,
         }));
     }
 }
@@ -55,7 +55,11 @@ pub(crate) fn can_create_temporary_file() -> bool {
 
 pub(crate) fn create_temporary_file() -> SharedFile {
     match LARGE_FILE_SPACE.with_borrow(Clone::clone) {
-        Some(space) => Arc::new(Mutex::new(LargeFile { space, file: None })),
+        Some(space) => Arc::new(Mutex::new(LargeFile {
+            directory: space.directory,
+            space: DataDiskSpace::new(space.allowance_bytes),
+            file: None,
+        })),
         None => Arc::new(Mutex::new(TemporaryFile::default())),
     }
 }
@@ -89,7 +93,8 @@ impl DatabaseFile for TemporaryFile {
 
 /// It is created by its first write.
 struct LargeFile {
-    space: LargeFileSpace,
+    directory: PathBuf,
+    space: DataDiskSpace,
     file: Option<ScratchFile>,
 }
 
@@ -101,20 +106,14 @@ fn report_error(error: VolumeError) -> FileError {
 impl LargeFile {
     /// Returns the file, if it may have `length` bytes.
     fn prepare_file(&mut self, length: u64) -> Result<&mut ScratchFile, FileError> {
-        let LargeFileSpace {
-            directory,
-            max_bytes,
-        } = &self.space;
         if inline::deny_blocking() {
             return Err(FileError::Aborted);
         }
-        if length > *max_bytes {
-            record_temporary_file_error(format!(
-                "one temporary file exceeds {max_bytes} bytes, the limit for a database of this size"
-            ));
+        if let Err(error) = self.space.extend_to(length) {
+            record_temporary_file_error(error.to_string());
             return Err(FileError::TemporarySpaceFull);
         }
-        let file = (self.file.take()).map_or_else(|| ScratchFile::create(directory), Ok);
+        let file = (self.file.take()).map_or_else(|| ScratchFile::create(&self.directory), Ok);
         Ok(self.file.insert(file.map_err(report_error)?))
     }
 }

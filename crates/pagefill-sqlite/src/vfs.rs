@@ -66,6 +66,8 @@ pub enum FileError {
     QuotaExceeded(u64),
     #[error("no space is left for temporary files")]
     TemporarySpaceFull,
+    #[error("{0}")]
+    TemporaryLimit(String),
     #[error("cannot use a temporary file: {0}")]
     TemporaryFile(String),
     #[error("SQLite made an unsupported call: {0}")]
@@ -89,6 +91,7 @@ impl FileError {
                 | Self::RequestTooLarge(_)
                 | Self::QuotaExceeded(_)
                 | Self::TemporarySpaceFull
+                | Self::TemporaryLimit(_)
                 | Self::Volume(VolumeError::ScratchFull(_))
         )
     }

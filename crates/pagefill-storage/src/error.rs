@@ -15,6 +15,8 @@ pub enum StorageError {
     Copy(#[from] crate::CopyError),
     #[error("{path}: {cause}")]
     File { path: String, cause: String },
+    #[error("{0}")]
+    TransferSpaceBusy(String),
     #[error("tenant {0} does not exist")]
     TenantNotFound(TenantName),
     #[error("tenant {0} already exists")]

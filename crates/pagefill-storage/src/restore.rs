@@ -119,7 +119,10 @@ pub async fn restore_temporary_database(
     owner_link: &dyn OwnerLink,
 ) -> Result<(Arc<VerifiedFile>, TemporarySpace, BackupReport), StorageError> {
     let directory = &std::env::temp_dir();
-    let to_error = &StorageError::for_path(directory);
+    let to_error = |error: std::io::Error| match error.kind() {
+        std::io::ErrorKind::ResourceBusy => StorageError::TransferSpaceBusy(error.to_string()),
+        _ => StorageError::for_path(directory)(error),
+    };
     retry_collected(|| async move {
         let log = Log::open_settled(bucket.clone(), Priority::Commit).await?;
         let history = History::read_from_floor(&log, target, Some(owner_link)).await?;
@@ -127,7 +130,7 @@ pub async fn restore_temporary_database(
         let plan = RestorePlan::new(history, target).await?;
         let page_size = plan.base.page_size;
         let estimated_page_count = plan.base.get_page_count().max(latest_page_count);
-        let mut space = TemporarySpace::new(bucket.tenant.as_str().into());
+        let mut space = TemporarySpace::for_transfer(bucket.tenant.as_str().into());
         (space.extend_to(page_size.to_byte_count(estimated_page_count))).map_err(to_error)?;
         let file = Arc::new(VerifiedFile::new(create_unlinked_file(directory).await?));
         let image = Image::new(file.clone(), directory, page_size);

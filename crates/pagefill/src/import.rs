@@ -169,6 +169,9 @@ impl ImportArgs {
                 accepts_missing_commits: self.accept_missing_commits,
             }
         };
+        // A small schema can take any amount of memory to compile, and would fail on a server too.
+        let max_heap_size = pagefill_sql::Limits::default().max_sqlite_heap_size;
+        pagefill_sqlite::set_heap_limit(max_heap_size.as_u64());
         let options = CheckOptions {
             max_value_size: self.max_value_size,
             policy,

@@ -118,13 +118,12 @@ impl ServeArgs {
         pagefill_sqlite::set_heap_limit(self.node.limits.max_sqlite_heap_size.as_u64());
         let metrics = install_metrics_recorder()?;
         let store = Store::connect(&self.store, self.node.get_store_tuning())?;
-        let max_value_size = self.node.limits.max_value_size;
+        let limits = self.node.limits.clone();
         let node = Node::start(store, self.node, keys).await?;
         tokio::spawn(reload_on_hangup(hangups, Some(node.clone()), &listener));
         let mut signals = StopSignals::register()?;
 
-        let admin_router =
-            build_admin_router(node.clone(), authenticator.clone(), metrics, max_value_size);
+        let admin_router = build_admin_router(node.clone(), authenticator.clone(), metrics, limits);
         let state = AppState::new(node.clone(), authenticator);
         let router = build_router(state.clone(), admin_router);
         tracing::info!(

@@ -15,7 +15,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.authentication import create_tenant, start_cluster
 from support.processes import measure_unlinked_mib
 
-CASES = [Case(bug=381, expected_failure="the sort has")]
+CASES = [Case(bug=381)]
 RESOURCES = Resources(cores=1, memory_gib=3)
 MAX_USED_MIB = 1024
 

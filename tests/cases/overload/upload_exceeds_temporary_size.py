@@ -19,8 +19,8 @@ from support.processes import measure_unlinked_mib
 from support.upload import build_database, upload_database
 
 CASES = [
-    Case(bug=379, expected_failure="expected (at most|responses within)"),
-    Case(bug=379, flags="--hang", expected_failure="expected "),
+    Case(bug=379),
+    Case(bug=379, flags="--hang"),
 ]
 RESOURCES = Resources(seconds=60, cores=4)
 MAX_TEMPORARY_MIB = 64

@@ -22,8 +22,8 @@ from support.processes import list_child_ids, read_process_resident_mib
 from support.upload import build_database, upload_database
 
 CASES = [
-    Case(bug=379, expected_failure="expected a response to the upload"),
-    Case(bug=379, flags="--findings", expected_failure="expected a response to the upload"),
+    Case(bug=379),
+    Case(bug=379, flags="--findings"),
 ]
 RESOURCES = Resources(seconds=60, cores=1, memory_gib=2)
 MAX_RESIDENT_MIB = 1536

@@ -14,7 +14,7 @@ from support.authentication import create_tenant, start_cluster
 from support.http import send_http, start_partial_request
 from support.upload import upload_database
 
-CASES = [Case(bug=380, expected_failure="expected no effect of")]
+CASES = [Case(bug=380)]
 ROWS_SQL = "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 40000) SELECT id FROM ids"
 
 

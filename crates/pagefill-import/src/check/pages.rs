@@ -37,6 +37,12 @@ fn describe_index_remedy(finding: &str) -> &'static str {
     }
 }
 
+fn is_accepted(finding: &str) -> bool {
+    ["ok", "*** in database main ***"].contains(&finding)
+        || finding.ends_with("never used")
+        || (CONSTRAINT_FINDINGS.iter()).any(|start| finding.starts_with(start))
+}
+
 /// Fails if a B-tree, an index or the freelist is damaged. Leaked pages and violated constraints are accepted,
 /// since SQLite reads and writes such a database normally. Returns whether a full-text index has a finding.
 pub fn check_pages(connection: &Connection) -> Result<bool> {
@@ -49,40 +55,28 @@ pub fn check_pages(connection: &Connection) -> Result<bool> {
     };
     // Accepted findings must not use up the default limit of 100.
     let sql = format!("PRAGMA {pragma}({})", i32::MAX);
-    let (mut statement, mut rows) = (connection.prepare(&sql)?, Vec::new());
+    let mut statement = connection.prepare(&sql)?;
+    let (mut rows, mut has_full_text_finding) = (statement.query([])?, false);
     // A damaged page can end the check with an error, after the findings that name it.
-    let result = statement.query([]).and_then(|mut cursor| {
-        while let Some(row) = cursor.next()? {
-            rows.push(String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?).into_owned());
+    while let Some(row) = rows.next()? {
+        let findings = String::from_utf8_lossy(row.get_ref(0)?.as_bytes()?);
+        for finding in findings.lines().filter(|finding| !is_accepted(finding)) {
+            ensure!(
+                !(has_computed_index
+                    && STALE_INDEX_FINDINGS
+                        .iter()
+                        .any(|part| finding.contains(part))),
+                "an index differs from its table: {finding}; it is damaged, or the servers' SQLite {} \
+                 computes its expression or collation differently; {}",
+                rusqlite::version(),
+                describe_index_remedy(finding)
+            );
+            ensure!(
+                (FULL_TEXT_FINDINGS.iter()).any(|start| finding.starts_with(start)),
+                "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
+            );
+            has_full_text_finding = true;
         }
-        Ok(())
-    });
-    let is_accepted = |finding: &&str| {
-        ["ok", "*** in database main ***"].contains(finding)
-            || finding.ends_with("never used")
-            || CONSTRAINT_FINDINGS
-                .iter()
-                .any(|start| finding.starts_with(start))
-    };
-    let findings = rows.iter().flat_map(|row| row.lines());
-    let mut has_full_text_finding = false;
-    for finding in findings.filter(|finding| !is_accepted(finding)) {
-        ensure!(
-            !(has_computed_index
-                && STALE_INDEX_FINDINGS
-                    .iter()
-                    .any(|part| finding.contains(part))),
-            "an index differs from its table: {finding}; it is damaged, or the servers' SQLite {} \
-             computes its expression or collation differently; {}",
-            rusqlite::version(),
-            describe_index_remedy(finding)
-        );
-        ensure!(
-            (FULL_TEXT_FINDINGS.iter()).any(|start| finding.starts_with(start)),
-            "the database is corrupt: {finding}; `sqlite3 FILE .recover` can salvage its rows"
-        );
-        has_full_text_finding = true;
     }
-    result?;
     Ok(has_full_text_finding)
 }

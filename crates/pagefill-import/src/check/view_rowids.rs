@@ -8,12 +8,15 @@
 //! string. Neither mode does. So each statement is also compiled with the name replaced by one that no
 //! rowid has. If that succeeds, the bytecode must be the same. Otherwise the name must not be in a join.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pagefill_hrana::lexer::{is_any_keyword, locate_tokens, split_tokens, unquote_name};
-use rusqlite::{Connection, types::ValueRef};
+use pagefill_sql::is_thread_stopped;
+use rusqlite::{Connection, ErrorCode, types::ValueRef};
 use serde::{Deserialize, Serialize};
 
 use super::{extensions::list_writes, join_scopes::has_name_in_join};
@@ -28,6 +31,9 @@ const ROWID_CONDITION: &str =
 const NO_TRIGGER_MESSAGE: &str = "because it is a view";
 const ROWID_NAMES: [&str; 3] = ["rowid", "oid", "_rowid_"];
 const RENAME_SUFFIX: &str = "_renamed_by_pagefill";
+/// The child holds only the schema and one compiled statement.
+const MAX_CHILD_HEAP_BYTES: u64 = 512 << 20;
+const CHILD_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
 struct ExplainRequest {
@@ -36,24 +42,37 @@ struct ExplainRequest {
     statements: Vec<String>,
 }
 
-/// The instructions of a statement and of its triggers, or its error message.
-type Program = Result<Vec<String>, String>;
+/// A hash of the instructions of a statement and of its triggers, or its error message.
+type Program = Result<u64, String>;
 
-fn explain_statement(connection: &Connection, sql: &str) -> rusqlite::Result<Vec<String>> {
+fn explain_statement(connection: &Connection, sql: &str) -> rusqlite::Result<u64> {
     let mut statement = connection.prepare(&format!("EXPLAIN {sql}"))?;
-    let instructions = statement.query_map([], |row| {
+    // Both processes run the same binary, and so have the same function.
+    let (mut rows, mut hasher) = (statement.query([])?, DefaultHasher::new());
+    while let Some(row) = rows.next()? {
         // The `p4` of these opcodes can be the address of a virtual table.
         let has_address = row.get_ref("opcode")?.as_str()?.starts_with('V');
         let columns = ["opcode", "p1", "p2", "p3", "p5", "p4"].into_iter();
-        let values = columns.take(6 - usize::from(has_address));
-        let values: Result<Vec<_>, _> = values.map(|column| row.get_ref(column)).collect();
-        let format_value = |value| match value {
-            ValueRef::Text(text) => String::from_utf8_lossy(text).replace(RENAME_SUFFIX, ""),
-            value => format!("{value:?}"),
-        };
-        Ok(Vec::from_iter(values?.into_iter().map(format_value)).join(" "))
-    })?;
-    instructions.collect()
+        for column in columns.take(6 - usize::from(has_address)) {
+            let text = match row.get_ref(column)? {
+                ValueRef::Text(text) => String::from_utf8_lossy(text).replace(RENAME_SUFFIX, ""),
+                value => format!("{value:?}"),
+            };
+            text.hash(&mut hasher);
+        }
+    }
+    Ok(hasher.finish())
+}
+
+/// Returns the outcome of `sql`, unless SQLite has run out of memory, which says nothing about rowids.
+fn convert_outcome<T>(sql: &str, result: rusqlite::Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
+            let sql = &sql[..sql.floor_char_boundary(200)];
+            bail!("`{sql}` needs too much memory to compile; simplify its views and triggers")
+        }
+        result => Ok(result.map_err(|error| error.to_string())),
+    }
 }
 
 /// Appends `RENAME_SUFFIX` to each occurrence of `name` in `sql`.
@@ -98,34 +117,49 @@ impl ExplainRequest {
         connection.execute_batch("PRAGMA foreign_keys = OFF; ANALYZE")?;
         for sql in &self.definitions {
             // A statement that needs the object reports that it is missing.
-            _ = connection.execute(sql, []);
+            _ = convert_outcome(sql, connection.execute(sql, []))?;
         }
-        let explain =
-            |sql: &String| explain_statement(&connection, sql).map_err(|error| error.to_string());
-        Ok(self.statements.iter().map(explain).collect())
+        let explain = |sql: &String| convert_outcome(sql, explain_statement(&connection, sql));
+        self.statements.iter().map(explain).collect()
     }
 
-    fn explain_in_child_process(&self) -> Result<Vec<Program>> {
+    /// The child is killed once this thread is stopped.
+    fn explain_in_child_process(&self) -> Result<Result<Vec<Program>, String>> {
+        let request = serde_json::to_vec(self)?;
         let mut child = (Command::new("/proc/self/exe").arg(EXPLAIN_SUBCOMMAND))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
-        let request = serde_json::to_vec(self)?;
-        let write_result = (child.stdin.take().expect("it is piped")).write_all(&request);
-        let output = child.wait_with_output()?;
-        ensure!(output.status.success(), "it ended with {}", output.status);
-        write_result?;
-        Ok(serde_json::from_slice(&output.stdout)?)
+        let (mut input, output) =
+            (child.stdin.take().zip(child.stdout.take())).expect("both are piped");
+        let response = std::thread::scope(|scope| {
+            let exchange = scope.spawn(move || {
+                input.write_all(&request)?;
+                drop(input);
+                io::read_to_string(output)
+            });
+            while !exchange.is_finished() {
+                if is_thread_stopped() {
+                    _ = child.kill();
+                }
+                std::thread::sleep(CHILD_POLL_INTERVAL);
+            }
+            exchange.join().expect("the thread only reads and writes")
+        });
+        let status = child.wait()?;
+        ensure!(status.success(), "it ended with {status}");
+        Ok(serde_json::from_str(&response?)?)
     }
 }
 
 /// Answers the request of a parent process. See `EXPLAIN_SUBCOMMAND`.
 pub fn explain_standard_input() -> Result<()> {
+    pagefill_sqlite::set_heap_limit(MAX_CHILD_HEAP_BYTES);
     (Connection::open_in_memory()?.prepare("SELECT rowid FROM (SELECT 1)"))
         .context("view rowids are disabled")?;
     let request: ExplainRequest = serde_json::from_reader(io::stdin().lock())?;
-    let programs = serde_json::to_vec(&request.explain_statements()?)?;
-    Ok(io::stdout().write_all(&programs)?)
+    let programs = (request.explain_statements()).map_err(|error| format!("{error:#}"));
+    Ok(io::stdout().write_all(&serde_json::to_vec(&programs)?)?)
 }
 
 /// A view, or the triggers of one table.
@@ -209,7 +243,8 @@ pub fn check_view_rowids(connection: &Connection) -> Result<()> {
         statements,
     };
     let legacy_programs = (request.explain_in_child_process())
-        .with_context(|| format!("cannot run `pagefill {EXPLAIN_SUBCOMMAND}`"))?;
+        .with_context(|| format!("cannot run `pagefill {EXPLAIN_SUBCOMMAND}`"))?
+        .map_err(anyhow::Error::msg)?;
     let (programs, mut problems) = (request.explain_statements()?, Vec::new());
     for (index, program) in programs.iter().enumerate() {
         let problem =

@@ -19,9 +19,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use bytesize::ByteSize;
 use metrics_exporter_prometheus::PrometheusHandle;
 use pagefill_cluster::Node;
+use pagefill_sql::Limits;
 use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -35,7 +35,7 @@ pub fn build_admin_router(
     node: Arc<Node>,
     authenticator: Authenticator,
     metrics: PrometheusHandle,
-    max_value_size: ByteSize,
+    limits: Limits,
 ) -> Router {
     let (router, generated_document) = OpenApiRouter::new()
         .merge(credentials::build_router())
@@ -50,7 +50,7 @@ pub fn build_admin_router(
             require_admin_token,
         ))
         .route_layer(Extension(authenticator.clone()))
-        .merge(transfer::build_router(authenticator, max_value_size))
+        .merge(transfer::build_router(authenticator, limits))
         .split_for_parts();
     let document = Json(Arc::new(openapi::build_document(generated_document)));
     router

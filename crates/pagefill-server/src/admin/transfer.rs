@@ -5,6 +5,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, Request, State};
@@ -12,16 +13,17 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use bytesize::ByteSize;
 use futures::stream;
 use pagefill_cluster::Node;
 use pagefill_format::{TenantName, Txid};
 use pagefill_import::{CheckOptions, CheckPolicy, FullTextPolicy, UploadError, check_upload};
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
+use pagefill_sql::Limits;
 use pagefill_storage::{RestoreTarget, run_blocking};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -33,19 +35,52 @@ use crate::request_body::read_chunk;
 use crate::{ApiError, Authenticator, ErrorKind, Permission, get_bearer_token};
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// Each import or restore holds buffers for its requests to the store. Further ones wait.
+/// Each import or restore holds buffers for its requests to the store. Further ones of its kind wait.
 const MAX_JOB_COUNT: usize = 4;
+/// The checks of an upload get the timeout of a statement, and one more second for this many bytes.
+/// That leaves time to compare and rebuild a trigram index on a busy server.
+const MIN_CHECKED_BYTES_PER_S: f64 = (512 << 10) as f64;
 
 struct Transfers {
     authenticator: Authenticator,
-    max_value_size: ByteSize,
-    jobs: Semaphore,
+    limits: Limits,
+    upload_jobs: Arc<Semaphore>,
+    download_jobs: Semaphore,
 }
 
 impl Transfers {
     /// A download needs this permission too, since a read-only admin token is for monitoring.
     fn authorize(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         (self.authenticator).authorize_admin(get_bearer_token(headers), Permission::ReadWrite)
+    }
+
+    /// Runs an import's checks on `file`. They hold `job` until they have stopped, also if this is dropped.
+    async fn check_file(
+        &self,
+        file: Arc<VerifiedFile>,
+        policy: CheckPolicy,
+        job: Arc<OwnedSemaphorePermit>,
+    ) -> Result<(), ApiError> {
+        let allowance = Duration::from_secs_f64(file.get_length() as f64 / MIN_CHECKED_BYTES_PER_S);
+        let max_duration = self.limits.statement_timeout.saturating_add(allowance);
+        let options = CheckOptions {
+            max_value_size: self.limits.max_value_size,
+            policy,
+        };
+        let stop = CancellationToken::new();
+        let _stop_guard = stop.clone().drop_guard();
+        let should_stop = Arc::new(move || stop.is_cancelled());
+        let check = run_blocking(move || (check_upload(file, options, should_stop), job).0);
+        let result = timeout(max_duration, check).await;
+        (result.unwrap_or(Err(UploadError::Stopped))).map_err(|error| match error {
+            UploadError::File(error) => report_file_error(error),
+            UploadError::TooLarge(error) => report_excess_size(error),
+            UploadError::Refused(error) => ApiError::invalid_request(format!("{error:#}")),
+            UploadError::Stopped => ApiError::invalid_request(format!(
+                "the checks of the file have not ended in {max_duration:.1?}, which is \
+                 statement-timeout and 2 s for each MiB; `pagefill import --store` has no such limit"
+            )),
+        })
     }
 }
 
@@ -59,12 +94,13 @@ async fn require_write_token(
 
 pub(super) fn build_router(
     authenticator: Authenticator,
-    max_value_size: ByteSize,
+    limits: Limits,
 ) -> OpenApiRouter<Arc<Node>> {
     let transfers = Transfers {
         authenticator,
-        max_value_size,
-        jobs: Semaphore::new(MAX_JOB_COUNT),
+        limits,
+        upload_jobs: Semaphore::new(MAX_JOB_COUNT).into(),
+        download_jobs: Semaphore::new(MAX_JOB_COUNT),
     };
     OpenApiRouter::new()
         .routes(routes!(upload_database, download_database))
@@ -103,19 +139,25 @@ fn report_file_error(error: impl std::fmt::Display) -> ApiError {
     ErrorKind::Unavailable.with_message(message).into()
 }
 
+fn report_excess_size(error: impl std::fmt::Display) -> ApiError {
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "REQUEST_TOO_LARGE", error)
+}
+
+fn reserve_space(space: &mut TemporarySpace, length: u64) -> Result<(), ApiError> {
+    space.extend_to(length).map_err(|error| match error.kind() {
+        io::ErrorKind::ResourceBusy => ErrorKind::Overloaded.with_message(error).into(),
+        _ => report_excess_size(error),
+    })
+}
+
 /// Fails unless the body ends as its framing says.
 async fn receive_file(
     tenant: &TenantName,
     body: Body,
 ) -> Result<(Arc<VerifiedFile>, TemporarySpace), ApiError> {
-    let mut space = TemporarySpace::new(tenant.as_str().into());
-    let mut reserve_space = |length| {
-        space.extend_to(length).map_err(|error| {
-            ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "REQUEST_TOO_LARGE", error)
-        })
-    };
+    let mut space = TemporarySpace::for_transfer(tenant.as_str().into());
     let declared_length = axum::body::HttpBody::size_hint(&body).lower();
-    reserve_space(declared_length)?;
+    reserve_space(&mut space, declared_length)?;
     let file = run_blocking(VerifiedFile::create_unlinked).await;
     let file = Arc::new(file.map_err(report_file_error)?);
     let (mut chunks, mut buffer) = (body.into_data_stream(), Vec::new());
@@ -123,7 +165,7 @@ async fn receive_file(
         let chunk = read_chunk(&mut chunks).await?;
         buffer.extend_from_slice(chunk.as_deref().unwrap_or_default());
         if buffer.len() >= CHUNK_BYTES || chunk.is_none() {
-            reserve_space(declared_length.max(file.get_length() + buffer.len() as u64))?;
+            reserve_space(&mut space, file.get_length() + buffer.len() as u64)?;
             let file = file.clone();
             let append = run_blocking(move || file.append(&buffer).map(|()| buffer));
             buffer = append.await.map_err(report_file_error)?;
@@ -154,27 +196,21 @@ async fn upload_database(
         .to_initial_settings();
     node.tenants.check_initial_settings(settings)?;
     node.tenants.check_tenant_absent(&tenant).await?;
-    let (file, _space) = receive_file(&tenant, body).await?;
-    let _job = transfers.jobs.acquire().await;
+    let (file, mut space) = receive_file(&tenant, body).await?;
+    let job = transfers.upload_jobs.clone().acquire_owned().await;
+    let job = Arc::new(job.expect("the semaphore is never closed"));
     // The token may have expired during the upload.
     transfers.authorize(&headers)?;
-    let options = CheckOptions {
-        max_value_size: transfers.max_value_size,
-        policy: CheckPolicy {
-            full_text: FullTextPolicy {
-                rebuilds_stale: query.rebuild_fts.unwrap_or(false),
-                accepts_unverified: query.accept_unverified_fts.unwrap_or(false),
-            },
-            accepts_server_semantics: query.accept_server_semantics.unwrap_or(false),
+    let policy = CheckPolicy {
+        full_text: FullTextPolicy {
+            rebuilds_stale: query.rebuild_fts.unwrap_or(false),
+            accepts_unverified: query.accept_unverified_fts.unwrap_or(false),
         },
+        accepts_server_semantics: query.accept_server_semantics.unwrap_or(false),
     };
-    let (checked_file, disconnection) = (file.clone(), CancellationToken::new());
-    let _cancellation = disconnection.clone().drop_guard();
-    let check = move || check_upload(checked_file, options, move || disconnection.is_cancelled());
-    run_blocking(check).await.map_err(|error| match error {
-        UploadError::File(error) => report_file_error(error),
-        UploadError::Refused(error) => ApiError::invalid_request(format!("{error:#}")),
-    })?;
+    (transfers.check_file(file.clone(), policy, job.clone())).await?;
+    // A rebuilt index may have made the file longer.
+    reserve_space(&mut space, file.get_length())?;
     let txid = node
         .tenants
         .import_tenant(
@@ -209,7 +245,7 @@ async fn download_database(
     AdminRequest { node, query, .. }: AdminRequest<NoFields, DownloadParameters>,
 ) -> Result<Response, ApiError> {
     let target = resolve_target(&node, query.txid, query.timestamp.map(Value::String))?;
-    let _job = transfers.jobs.acquire().await;
+    let _job = transfers.download_jobs.acquire().await;
     let export = node
         .tenants
         .export_tenant(&tenant, target.unwrap_or(RestoreTarget::Latest));

@@ -12,12 +12,13 @@ use std::{
     },
 };
 
-use pagefill_scratch::VerifiedFile;
+use pagefill_scratch::{TRANSFER_ACCOUNT, TemporarySpace, VerifiedFile};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OpenFlags, ffi};
 
 use super::{DatabaseFile, FileError, OPENING_FILE, OpenFile, SharedFile, copy_path};
+use crate::heap::TenantScope;
 
 const VFS_NAME: &CStr = c"pagefill-temporary";
 
@@ -34,6 +35,9 @@ struct Activity {
 #[derive(Clone)]
 struct NamedFile {
     file: Arc<VerifiedFile>,
+    /// These bytes are the caller's to account for. `space` has the rest.
+    initial_length: u64,
+    space: Arc<Mutex<TemporarySpace>>,
     is_main_file: bool,
     activity: Arc<Mutex<Activity>>,
 }
@@ -49,6 +53,9 @@ impl DatabaseFile for NamedFile {
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), FileError> {
+        let added_bytes = (offset + data.len() as u64).saturating_sub(self.initial_length);
+        (self.space.lock().extend_to(added_bytes))
+            .map_err(|error| FileError::TemporaryLimit(error.to_string()))?;
         if self.is_main_file {
             // SQLite writes a main file one whole page at a time.
             let page_number = (offset / data.len() as u64) as u32 + 1;
@@ -80,17 +87,21 @@ impl TemporaryDatabase {
     /// The suffixes of the files that hold the contents of a database.
     pub const FILE_SUFFIXES: [&str; 3] = ["", "-wal", "-journal"];
 
+    /// The growth of the files counts toward the temporary space of this thread's tenant.
     pub fn new(main_file: Arc<VerifiedFile>) -> io::Result<Self> {
         let database = Self {
             name: format!("temporary-{}", NEXT_DATABASE_ID.fetch_add(1, Relaxed)),
             activity: Arc::default(),
         };
         for suffix in Self::FILE_SUFFIXES {
+            let file = match suffix {
+                "" => main_file.clone(),
+                _ => VerifiedFile::create_unlinked()?.into(),
+            };
             let file = NamedFile {
-                file: match suffix {
-                    "" => main_file.clone(),
-                    _ => VerifiedFile::create_unlinked()?.into(),
-                },
+                initial_length: file.get_length(),
+                file,
+                space: Arc::default(),
                 is_main_file: suffix.is_empty(),
                 activity: database.activity.clone(),
             };
@@ -111,6 +122,7 @@ impl TemporaryDatabase {
         operation: impl FnOnce(Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         LazyLock::force(&REGISTRATION);
+        let _scope = TenantScope::enter(&TRANSFER_ACCOUNT);
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let open_and_run = || {
             let connection = Connection::open_with_flags_and_vfs(&self.name, flags, VFS_NAME)?;

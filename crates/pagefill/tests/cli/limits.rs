@@ -42,6 +42,48 @@ async fn allocation_past_the_heap_limit_fails_only_its_statement() {
 }
 
 #[tokio::test]
+async fn idle_streams_leave_heap_for_another_tenant() {
+    let fixture = Fixture::new().await;
+    let (cluster, client) =
+        start_server_with_tenant(&fixture, &["--max-sqlite-heap-size=32MB"]).await;
+    (cluster.servers[0].admin().create_tenant("globex").await).unwrap();
+    for tenant in ["acme", "globex"] {
+        let sql = format!("CREATE TABLE t AS {}", format_row_query(2));
+        client.execute(tenant, sql.as_str()).await.unwrap();
+    }
+    // Their page caches would take twice the heap. Each temporary table keeps 300 kB.
+    let scan = "SELECT sum(length(padding)) FROM t";
+    let create_table = "CREATE TEMP TABLE copy AS SELECT * FROM t LIMIT 300";
+    let mut streams = Vec::new();
+    for (tenant, sql) in [
+        ("acme", "PRAGMA recursive_triggers = ON"),
+        ("globex", create_table),
+    ] {
+        for _ in 0..32 {
+            let mut stream = client.open_stream(tenant);
+            match stream.execute(sql).await {
+                Ok(_) => drop(stream.execute(scan).await.unwrap()),
+                Err(error) => {
+                    assert_eq!(error.get_code().unwrap(), "OVERLOADED");
+                    assert!(
+                        error.to_string().contains("max-sqlite-heap-size"),
+                        "{error}"
+                    );
+                    break;
+                }
+            }
+            streams.push(stream);
+        }
+    }
+    assert!((9..64).contains(&streams.len()), "{}", streams.len());
+    (cluster.servers[0].admin().create_tenant("hooli").await).unwrap();
+    let result = client
+        .execute("hooli", "SELECT length(randomblob(2000000))")
+        .await;
+    assert_eq!(result.unwrap().rows, [[Value::Integer(2_000_000)]]);
+}
+
+#[tokio::test]
 async fn temporary_files_are_limited_singly_for_each_tenant_and_together() {
     let fixture = Fixture::new().await;
     let (cluster, client) =
@@ -78,10 +120,18 @@ async fn temporary_files_are_limited_singly_for_each_tenant_and_together() {
         let mut stream = client.open_stream(tenant);
         match (stream.execute(create_table.as_str()).await, expected_text) {
             (Ok(_), None) => streams.push(stream),
-            (Err(error), Some(text)) if error.to_string().contains(text) => {}
+            (Err(error), Some(text)) if error.to_string().contains(text) => {
+                stream.close().await.unwrap()
+            }
             (result, _) => panic!("{tenant}: expected {expected_text:?}, received {result:?}"),
         }
     }
+
+    // The tenants that hold most have left space for a smaller file.
+    let sql = format!("CREATE TEMP TABLE t AS {}", format_row_query(4));
+    let mut stream = client.open_stream("hooli");
+    stream.execute(sql.as_str()).await.unwrap();
+    stream.close().await.unwrap();
 
     let expected_rows = [[Value::Integer((1..=14_000).sum())]];
     for mut stream in streams {
@@ -198,13 +248,15 @@ async fn open_streams_of_one_tenant_leave_heap_for_another() {
     let (literal, mut view_count) = ("x".repeat(200_000), 0);
     let error = loop {
         let sql = format!("CREATE TEMP VIEW v{view_count} AS SELECT 1 WHERE '{literal}'");
-        match stream.execute(sql.as_str()).await {
+        stream.execute(sql.as_str()).await.unwrap();
+        // It leaves room for the page cache, which an idle stream does not keep.
+        match stream.execute("SELECT length(randomblob(2800000))").await {
             Ok(_) => view_count += 1,
             Err(error) => break error,
         }
     };
     assert_eq!(error.get_code().unwrap(), "SQLITE_NOMEM");
-    // The failure has freed the parsed schema, which this loads again.
+    // If the failure has freed the parsed schema, this loads it again.
     stream.execute("SELECT * FROM v0").await.unwrap();
     let sql = "SELECT length(randomblob(3000000))";
     let error = client.execute("acme", sql).await.unwrap_err();
@@ -244,7 +296,7 @@ async fn tenant_over_its_heap_share_can_end_transactions_and_drop_objects() {
     ] {
         writer.execute(sql).await.unwrap();
     }
-    create_views(&mut other, 70, 100_000).await;
+    create_views(&mut other, 100, 100_000).await;
     let query = "SELECT sum(x), length(randomblob(100000)) FROM t";
     let assert_over_share = async || {
         let error = client.execute("acme", query).await.unwrap_err();

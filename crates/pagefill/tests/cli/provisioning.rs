@@ -122,6 +122,66 @@ async fn invalid_or_truncated_upload_creates_no_tenant() {
 }
 
 #[tokio::test]
+async fn checks_of_an_upload_have_limits_on_time_disk_and_memory() {
+    let fixture = Fixture::new().await;
+    let arguments = [
+        "--max-temporary-size=8MB",
+        "--max-sqlite-heap-size=64MB",
+        "--statement-timeout=1s",
+    ];
+    let timed_cluster = fixture.start_cluster(1, &arguments).await;
+    let other_fixture = Fixture::new().await;
+    let cluster = other_fixture.start_cluster(1, &arguments[..2]).await;
+    let format_index = |columns: &str, condition: &str| {
+        format!(
+            "CREATE VIEW documents AS WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids)
+                 SELECT {columns} FROM ids WHERE {condition};
+             CREATE VIRTUAL TABLE search USING fts5(body, content=documents, content_rowid=id)"
+        )
+    };
+    let levels =
+        (1..=30).map(|level| format!(", c{level} AS (SELECT a + a AS a FROM c{})", level - 1));
+    let trigger = format!(
+        "CREATE TRIGGER nested AFTER INSERT ON items BEGIN
+             SELECT (WITH c0 AS (SELECT rowid AS a FROM items) {} SELECT a FROM c30);
+         END",
+        String::from_iter(levels)
+    );
+    let cases = [
+        (
+            &timed_cluster,
+            format_index("id, 'word' AS body", "id < 0"),
+            "statement-timeout",
+        ),
+        (
+            &cluster,
+            format_index("id, hex(randomblob(2000)) AS body", "true"),
+            "max-temporary-size",
+        ),
+        (&cluster, trigger, "memory"),
+    ];
+    for (index, (cluster, schema, expected)) in cases.into_iter().enumerate() {
+        let path = fixture.get_path(&format!("{index}.db"));
+        create_database(&path, "", 1)
+            .execute_batch(&schema)
+            .unwrap();
+        let url = format!(
+            "{}/admin/v1/tenants/acme/database?rebuild_fts=true",
+            cluster.servers[0].url()
+        );
+        let request = build_http_client(TIMEOUT).put(url);
+        let response = request
+            .body(std::fs::read(path).unwrap())
+            .send()
+            .await
+            .unwrap();
+        assert!(response.status().is_client_error(), "{response:?}");
+        let text = response.text().await.unwrap();
+        assert!(text.contains(expected), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn interrupted_download_leaves_no_file() {
     let directory = tempfile::tempdir().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
