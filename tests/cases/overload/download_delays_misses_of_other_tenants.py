@@ -13,9 +13,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.cluster import SERVER_FLAGS, import_database
 from support.cold_tenant import build_series
 
-CASES = [
-    Case(bug=375)
-]
+CASES = [Case(bug=375)]
 RESOURCES = Resources(seconds=60, cores=1.5, memory_gib=3)
 
 LINK_MB_PER_S = 125
