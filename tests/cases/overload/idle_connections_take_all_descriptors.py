@@ -50,7 +50,7 @@ def check_neighbour(cluster: Cluster, is_control: bool) -> str:
     connections = []
     with contextlib.suppress(TimeoutError):
         for _ in range(300 if is_control else 3000):
-            connections.append(open_connection(server))  # noqa: PERF401
+            connections.append(open_connection(server))
     summary = f"{len(connections)} idle connections"
     for tenant in ("neighbour", "closed"):
         body = build_pipeline("CREATE TABLE other(value)")
