@@ -93,6 +93,8 @@ impl Replica {
         let (backend, directory) = (TracingStore::new(objects.clone()), tempfile::tempdir()?);
         let tuning = Tuning {
             duplicates_disabled: true,
+            // It would take the latency of the measured reads for congestion.
+            scheduler_disabled: true,
             ..Tuning::default()
         };
         let store = Store::from_object_store(backend.clone(), tuning);

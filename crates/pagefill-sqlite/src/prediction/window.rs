@@ -68,6 +68,11 @@ impl Run {
         best.map(|(_, slot)| slot)
     }
 
+    /// Returns whether `hashes` include all values of one slot, as those of a single row do.
+    fn has_whole_slot(&self, hashes: &[u64]) -> bool {
+        (self.find_slot(hashes)).is_some_and(|slot| self.measure_share(slot, hashes) == Some(1.0))
+    }
+
     /// Returns the share of a rule's predictions that a statement with `hashes` confirms, if it matches.
     fn measure_match(&self, bindings: &Bindings, hashes: &[Vec<u64>]) -> Option<f32> {
         let mut slots =
@@ -145,6 +150,10 @@ impl Window {
         let is_linkable =
             Vec::from_iter((0..statement.arguments.len()).map(|index| shape.is_linkable(index)));
         let hashes = Vec::from_iter(statement.arguments.iter().map(|keys| list_hashes(keys)));
+        let has_whole_source = Vec::from_iter(hashes.iter().map(|hashes| {
+            let mut runs = self.runs.iter();
+            runs.any(|run| run.statement_hash != statement.hash && run.has_whole_slot(hashes))
+        }));
         let mut linked_shapes = Vec::new();
         for run in self.runs.iter_mut().rev() {
             let iter_bindings = || {
@@ -193,7 +202,11 @@ impl Window {
                     rule.match_count += f32::from(!run.is_repeat);
                 }
                 if !run.is_repeat {
-                    rule.add_support(share, &run.contexts);
+                    // A list often contains a row that was read before. That row's successors are no loop over the list.
+                    let mut parameters = rule.bindings.iter().zip(&has_whole_source);
+                    let is_explained = share < 1.0
+                        && parameters.all(|(slot, has_source)| slot.is_none() || *has_source);
+                    rule.add_support(if is_explained { 0.0 } else { share }, &run.contexts);
                 }
             }
             let (old_contexts, new_contexts) = run.contexts.split_at(context_count);

@@ -208,6 +208,27 @@ async fn successor_of_a_shared_shape_is_predicted_only_in_its_own_context() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn successor_of_a_row_is_no_loop_over_a_list_that_contains_it() {
+    let fixture = Fixture::new(SCHEMA).await;
+    let read_page = async |client: &mut Client, order_id: i64| {
+        let customer = client.read_order(order_id).await;
+        let sql = "SELECT id FROM orders WHERE customer = ? LIMIT 3";
+        client.execute_sql(sql, &[customer]).await;
+        let sql = "SELECT length(name) FROM products WHERE id = ?";
+        client.execute_sql(sql, &[order_id]).await;
+    };
+    let owner = fixture.open_standby(false).await;
+    for order_id in [4111, 4222, 4333] {
+        read_page(&mut Client::new(&owner), order_id).await;
+    }
+    let mut client = Client::new(&open_standby_of(&fixture, &owner).await);
+    fixture.backend.stall_next_ranges(0);
+    read_page(&mut client, 5567).await;
+    // The order, the index leaf and one product.
+    assert_eq!((client.miss_count, fixture.backend.count_ranges()), (1, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn predicted_write_in_a_transaction_fetches_its_pages_and_changes_nothing() {
     let fixture = Fixture::new(SCHEMA).await;
     let owner = fixture.open_standby(false).await;
