@@ -245,8 +245,8 @@ impl Volume {
         self.record_disk_result(self.file.create_writeback())
     }
 
-    /// Frees the disk space of up to `max_count` pages outside the working set, lowest first.
-    /// Returns their number.
+    /// Frees the disk space of up to `max_count` pages outside the working set, lowest first,
+    /// and of all absent pages. Returns the number of the former.
     pub(crate) fn evict_cold_pages(&self, max_count: u64) -> Result<u64, VolumeError> {
         let hot_pages = self.hot_set.lock().list_pages();
         let retained_pages = self.list_essential_pages(&self.get_base_stack()) | hot_pages;
@@ -257,20 +257,50 @@ impl Volume {
             state.present -= &evicted;
             evicted
         };
-        if evicted.is_empty() {
-            return Ok(0);
+        if !evicted.is_empty() {
+            self.pages_lost.notify_one();
         }
-        self.pages_lost.notify_one();
-        let mut ranges = evicted.iter();
-        while let Some(range) = ranges.next_range() {
-            let _file = self.lock_file()?;
-            // A page that was written again since its eviction keeps its whole range.
-            if self.state.read().present.range_cardinality(range.clone()) == 0 {
-                self.record_disk_result(self.file.punch_hole(range))?;
-            }
-        }
-        self.sync_due.notify_one();
+        self.free_absent_pages()?;
         Ok(evicted.len())
+    }
+
+    /// Frees the disk blocks of the pages that are not present.
+    fn free_absent_pages(&self) -> Result<(), VolumeError> {
+        let absent_pages = {
+            let state = self.state.read();
+            &state.allocated - &state.present
+        };
+        let mut ranges = absent_pages.iter();
+        while let Some(range) = ranges.next_range() {
+            let _file = self.file_lock.lock();
+            // Some may have been written again. No other becomes present under the file lock.
+            let mut pages = RoaringBitmap::new();
+            pages.insert_range(range);
+            pages -= &self.state.read().present;
+            self.prepare_file()?;
+            let mut holes = pages.iter();
+            while let Some(hole) = holes.next_range() {
+                self.record_disk_result(self.file.punch_hole(hole))?;
+            }
+            self.state.write().allocated -= pages;
+        }
+        if !absent_pages.is_empty() {
+            self.sync_due.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Returns an upper bound of the pages that have disk blocks. It may read the file's metadata.
+    pub(crate) fn count_allocated_pages(&self) -> u64 {
+        let (present_count, max_count) = {
+            let state = self.state.read();
+            (state.present.len(), state.allocated.len())
+        };
+        if max_count <= present_count {
+            return present_count;
+        }
+        (self.file.measure_disk_usage() / self.page_size.get() as u64)
+            .clamp(present_count, max_count)
     }
 
     /// Fails if one of `pages` is present and does not have the contents of its last write.

@@ -207,7 +207,7 @@ impl BackgroundLimits {
     pub fn evict_cold_pages(&self, mut byte_count: u64) -> u64 {
         let mut total_count = 0;
         let measure =
-            |volume: &Volume| (volume.page_size).to_byte_count(volume.count_present_pages());
+            |volume: &Volume| (volume.page_size).to_byte_count(volume.count_allocated_pages());
         for volume in self.rank_volumes(measure) {
             let max_count = byte_count / volume.page_size.get() as u64;
             if max_count > 0

@@ -66,6 +66,8 @@ pub(crate) struct State {
     pub base: DurableState,
     /// Pages whose base version is in the file.
     pub present: RoaringBitmap,
+    /// The pages that may have disk blocks: the present ones, and those dropped since without a hole.
+    pub allocated: RoaringBitmap,
     /// Pages that were written since the last sync began.
     pub unsynced: RoaringBitmap,
     /// Base versions that are not in the file yet. Readers never wait for the disk.
@@ -101,6 +103,7 @@ impl State {
     pub fn new(base: DurableState, present: RoaringBitmap, memory: &PageMemory) -> Self {
         Self {
             base,
+            allocated: present.clone(),
             present,
             unsynced: RoaringBitmap::new(),
             staged: StagedPages::new(Charge::new(&memory.staged)),
@@ -315,6 +318,7 @@ impl State {
     /// Records that the base versions of `pages` are in the file.
     pub fn record_written_pages(&mut self, pages: &RoaringBitmap) {
         self.present |= pages;
+        self.allocated |= pages;
         self.unsynced |= pages;
         self.staged.remove_pages(pages);
     }

@@ -107,6 +107,7 @@ impl Volume {
         let page_size = base.stack.page_size;
         let create_file = || LocalFile::new(directory.clone(), page_size, limits.files.clone());
         let (mut file, mut present) = (create_file(), RoaringBitmap::new());
+        let is_adopted = presence.is_some();
         if let Some(presence) = presence {
             let adopted_file = create_file();
             match run_blocking(move || adopted_file.adopt_files(presence.digests)).await {
@@ -116,11 +117,16 @@ impl Volume {
             drop_changed_pages(&mut present, &base.stack, presence.mark.txid);
         }
         let keeps_pages = !present.is_empty();
+        let mut state = State::new(base, present, &limits.memory);
+        if is_adopted {
+            // The earlier run may have written or dropped pages that its last sync did not list.
+            (state.allocated).insert_range(1..=state.base.stack.get_page_count());
+        }
         let volume = Arc::new(Self {
             page_size,
             log,
             file,
-            state: State::new(base, present, &limits.memory).into(),
+            state: state.into(),
             file_lock: Mutex::default(),
             sync_lock: Mutex::default(),
             replaced_pages: Mutex::default(),

@@ -186,7 +186,7 @@ impl Volume {
     /// Evicts every page outside the working set, if the volume exceeds a standby's budget.
     pub async fn trim_to_standby_budget(self: &Arc<Self>) -> Result<(), VolumeError> {
         let stack = self.get_base_stack();
-        if self.count_present_pages() <= self.get_standby_page_budget(&stack) * 15 / 16 {
+        if self.count_allocated_pages() <= self.get_standby_page_budget(&stack) * 15 / 16 {
             return Ok(());
         }
         let volume = self.clone();

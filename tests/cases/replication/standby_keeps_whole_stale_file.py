@@ -13,13 +13,8 @@ from support.cluster import SMALL_SERVER_FLAGS, import_database
 from support.cold_tenant import build_series
 
 CASES = [
-    Case(bug=383, expected_failure="the standby's files take", intermittent="its trigger depends on timing"),
-    Case(
-        bug=383,
-        flags="--update",
-        expected_failure="the standby's files take",
-        intermittent="its trigger depends on timing",
-    ),
+    Case(bug=383),
+    Case(bug=383, flags="--update"),
 ]
 RESOURCES = Resources(seconds=130, cores=0.5, memory_gib=2)
 

@@ -131,7 +131,6 @@ impl Balancer {
     async fn trim_former_tenants(&self) {
         for replica in self.replicas.list_replicas() {
             if replica.get_owner().is_none()
-                && replica.count_excess_bytes() > 0
                 && !self.incoming_tenants.lock().contains_key(&replica.tenant)
                 && let Err(error) = replica.volume.trim_to_standby_budget().await
             {

@@ -24,6 +24,24 @@ async fn check_restart(owner: &Owner, disk: &Disk) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
+async fn trim_frees_the_blocks_of_pages_that_a_restart_has_dropped() {
+    let pages = Pages::generate(4096, 100_000);
+    let store = create_slow_store(LATENCY);
+    let mut owner = Owner::import(&store, "app", pages, DAY).await;
+    let disk = fill_disk(&owner).await;
+    owner = owner.start_successor().await;
+    owner.commit_small_writes(1).await;
+    owner.rewrite_backup().await;
+    let standby = Server::start_follower(&owner, &disk).await;
+    let volume = &standby.volume;
+    volume.maintain_working_set().await.unwrap();
+    assert!(volume.measure_disk_usage() > volume.get_standby_budget());
+    volume.trim_to_standby_budget().await.unwrap();
+    assert!(volume.measure_disk_usage() < volume.get_standby_budget() / 4);
+    standby.check_filled_file(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn current_and_old_disks_keep_their_unchanged_pages() {
     let mut owner = create_owner(3000).await;
     let (disk, page_count) = (
