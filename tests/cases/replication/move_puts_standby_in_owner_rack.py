@@ -9,7 +9,7 @@ import time
 from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, import_database, wait_for_members
 
-CASES = [Case(bug=370, expected_failure="expected groups in three zones", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=370)]
 RESOURCES = Resources(seconds=70, memory_gib=2)
 TENANTS = [f"app{index}" for index in range(8)]
 TOLERATED_SECONDS, OBSERVED_SECONDS = 10, 35

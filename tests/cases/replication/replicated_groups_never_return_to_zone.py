@@ -13,13 +13,8 @@ from harness import BugFound, Case, Cluster, Resources, Server, run_case, wait_u
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant, wait_for_members
 
 CASES = [
-    Case(bug=369, expected_failure="replicated groups have two", intermittent="its trigger depends on timing"),
-    Case(
-        bug=369,
-        flags="--restart",
-        expected_failure="replicated groups have two",
-        intermittent="its trigger depends on timing",
-    ),
+    Case(bug=369),
+    Case(bug=369, flags="--restart"),
 ]
 RESOURCES = Resources(seconds=120)
 TENANTS = [f"app{index}" for index in range(12)]

@@ -419,7 +419,7 @@ impl GroupChanges {
                 && writable_at.is_none_or(|time| time.elapsed() > WRITE_CHECK_VALIDITY)
             {
                 self.store_access.wait_until_writable(&replica).await;
-                writable_at = Some(Instant::now());
+                (writable_at, improve_at) = (Some(Instant::now()), Instant::now());
                 continue;
             }
             // A level that was set meanwhile began a new epoch.

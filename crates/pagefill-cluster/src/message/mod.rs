@@ -194,6 +194,11 @@ pub(crate) enum TenantRequest {
     },
     /// Asks how far the receiver, or an earlier process with its disk, has seen the log reach.
     ReadLogEnd,
+    /// Asks the target of a move to fill its file for a while, before it replaces the standby.
+    /// `Reply::Interrupted` means that more than this many pages are still missing.
+    FillFile {
+        max_missing_page_count: u64,
+    },
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);

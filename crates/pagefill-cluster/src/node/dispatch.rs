@@ -165,6 +165,9 @@ impl Node {
             TenantRequest::LoadWorkingSet { hot_pages } => {
                 self.follower.load_working_set(tenant, hot_pages).await?
             }
+            TenantRequest::FillFile {
+                max_missing_page_count,
+            } => (self.follower.fill_file(tenant, max_missing_page_count)).await?,
             TenantRequest::AnnounceRoute(route) => {
                 self.replication.record_replicated_role(tenant, &route);
                 self.routes.learn_route(tenant, route.clone());

@@ -8,6 +8,8 @@ use crate::message::Update;
 
 /// A former owner keeps its whole file this long, in case the tenant is passed back.
 pub(crate) const RETURN_PERIOD: Duration = Duration::from_secs(90);
+/// The target of a move keeps what it has filled for this long, until the owner's first update comes.
+const MOVE_STEP_VALIDITY: Duration = Duration::from_secs(15);
 
 pub(crate) struct FollowerState {
     /// Whether the replica has ever been at the end of the log.
@@ -16,6 +18,8 @@ pub(crate) struct FollowerState {
     pub is_owner_needed: bool,
     pub last_use: Instant,
     stepped_down_at: Option<Instant>,
+    /// When this server last prepared a move of the tenant to it, outside the group.
+    move_step_at: Option<Instant>,
     /// The owner's last update, without its records, and when it came.
     pub update: Option<(Update, Instant)>,
     pub is_ready: bool,
@@ -28,6 +32,7 @@ impl FollowerState {
             is_owner_needed: false,
             last_use: Instant::now(),
             stepped_down_at: None,
+            move_step_at: None,
             update: None,
             is_ready: false,
         }
@@ -55,8 +60,15 @@ impl FollowerState {
         self.has_stepped_down_within(RETURN_PERIOD)
     }
 
+    pub fn record_move_step(&mut self) {
+        (self.last_use, self.move_step_at) = (Instant::now(), Some(Instant::now()));
+    }
+
     pub fn is_move_planned(&self) -> bool {
-        self.test_update(|update| update.is_move_planned)
+        match &self.update {
+            Some((update, time)) if Some(*time) >= self.move_step_at => update.is_move_planned,
+            _ => (self.move_step_at).is_some_and(|time| time.elapsed() < MOVE_STEP_VALIDITY),
+        }
     }
 
     pub fn test_update(&self, test: impl FnOnce(&Update) -> bool) -> bool {

@@ -15,6 +15,7 @@ use crate::{
     membership::registry::Registry,
     message::{Reply, TenantRequest, Update},
     peers::Peers,
+    placement::domains::find_shared_domain,
     process::Process,
     replication::{
         owner::Owner,
@@ -224,16 +225,32 @@ impl StandbyUpdates {
     }
 
     /// Has the target of the planned move load the working set, and then lets it replace the standby.
+    /// A target that would narrow the group, as one in the owner's rack does, also fills before that.
     async fn prepare_move(
         self: Arc<Self>,
         owner: Arc<Owner>,
         replica: Arc<Replica>,
         target: NodeIdentity,
+        max_missing_page_count: u64,
     ) {
         let hot_pages = replica.volume.list_hot_pages();
         let request = TenantRequest::LoadWorkingSet { hot_pages }.address(&replica.tenant);
         // After a failure, the target loads the rest as the standby.
         _ = self.peers.call_live(&target, request).await;
+        let get_domain = |peer: &NodeIdentity| find_shared_domain(peer, &self.process.identity);
+        let narrows_group = |peer: &NodeIdentity| get_domain(&target) > get_domain(peer);
+        let request = TenantRequest::FillFile {
+            max_missing_page_count,
+        }
+        .address(&replica.tenant);
+        while replica
+            .get_peers()
+            .standby
+            .as_ref()
+            .is_some_and(narrows_group)
+            && let Ok(Reply::Interrupted) = self.peers.call_live(&target, request.clone()).await
+        {
+        }
         if let Some(planned) = &mut *owner.standby_feed.planned_move.lock() {
             planned.is_target_loaded |= planned.target == target;
         }
@@ -311,7 +328,11 @@ impl StandbyUpdates {
                     owner.group_check_due.notify_one();
                     None
                 }
-                Some(PlannedMove { target, .. }) => {
+                Some(PlannedMove {
+                    target,
+                    max_missing_page_count,
+                    ..
+                }) => {
                     let is_running = |(loading, task): &(_, AbortOnDropHandle<()>)| {
                         *loading == target && !task.is_finished()
                     };
@@ -320,6 +341,7 @@ impl StandbyUpdates {
                             owner.clone(),
                             replica.clone(),
                             target.clone(),
+                            max_missing_page_count,
                         );
                         Some((target, AbortOnDropHandle::new(tokio::spawn(task))))
                     })

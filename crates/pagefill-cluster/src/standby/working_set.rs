@@ -39,6 +39,8 @@ const OWNER_LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const BUDGET_BYTES_PER_EARLY_READ: u64 = 1 << 20;
 /// The follower does not watch its owner while it waits for a copy of the log.
 const LOG_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// The target of a cancelled move stops its fill within this time.
+const FILL_CALL_DURATION: Duration = Duration::from_secs(30);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A server reads selected pages at a fifth of 1 Gbit/s, for all its standbys together.
 const SELECTION_BYTES_PER_SECOND: f64 = 25e6;
@@ -210,15 +212,45 @@ impl Follower {
             self.maintain_working_set(&replica).await?;
             Ok(Reply::Done)
         };
-        // A large working set takes longer than the timeouts of an unused replica and of a move.
+        self.run_move_step(&replica, load).await
+    }
+
+    /// Fills the file of a tenant that is moving here, for up to `FILL_CALL_DURATION`.
+    pub async fn fill_file(
+        &self,
+        tenant: &TenantName,
+        max_missing_page_count: u64,
+    ) -> Result<Reply, RequestError> {
+        let replica = self.replicas.find_replica(tenant);
+        let Some(replica) = replica.filter(|_| self.process.is_ready()) else {
+            return Ok(Reply::Refused);
+        };
+        let wait_for_pages = async {
+            while replica.volume.count_missing_pages() > max_missing_page_count {
+                sleep(OWNER_LOAD_POLL_INTERVAL).await;
+            }
+        };
+        let fill = async {
+            tokio::select! {
+                biased;
+                () = wait_for_pages => Ok(Reply::Done),
+                result = replica.volume.fill() => Ok(result.map(|()| Reply::Done)?),
+                () = sleep(FILL_CALL_DURATION) => Ok(Reply::Interrupted),
+            }
+        };
+        self.run_move_step(&replica, fill).await
+    }
+
+    /// Runs `step`, which may take longer than the timeouts of an unused replica and of a move.
+    async fn run_move_step<T>(&self, replica: &Replica, step: impl Future<Output = T>) -> T {
         let renew_timeouts = async {
             loop {
-                replica.follower.lock().last_use = Instant::now();
-                self.balancer.confirm_move(tenant);
+                replica.follower.lock().record_move_step();
+                self.balancer.confirm_move(&replica.tenant);
                 sleep(RENEWAL_INTERVAL).await;
             }
         };
-        tokio::select! { biased; never = renew_timeouts => never, result = load => result }
+        tokio::select! { biased; never = renew_timeouts => never, output = step => output }
     }
 
     /// Answers from this server's disk, and never makes a store request. `Reply::Interrupted` means

@@ -79,3 +79,68 @@ async fn every_tenant_survives_the_loss_of_a_zone_and_its_group_returns_to_it() 
     sleep(Duration::from_secs(20)).await;
     assert_eq!(count_group_zones(&node, &tenants).await, [3].into());
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicated_group_spreads_to_a_new_zone() {
+    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
+    let start_node = async |id: &str| {
+        let start = network.start_node(directory.path(), id, VersionRange::default());
+        start.await.unwrap()
+    };
+    let nodes = join_all(["zone1-rack1", "zone1-rack2", "zone2-rack1"].map(&start_node)).await;
+    let (node, tenants) = (&nodes[0], ["app".parse().unwrap()]);
+    node.tenants.create_tenant(&tenants[0]).await.unwrap();
+    let operation = Operation::SetDurability(Durability::Replicated);
+    (node.tenants.run_operation(&tenants[0], operation).await).unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(count_group_zones(node, &tenants).await, [2].into());
+    let _added = start_node("zone3-rack1").await;
+    // A group that was complete is checked once a minute.
+    sleep(Duration::from_secs(70)).await;
+    assert_eq!(count_group_zones(node, &tenants).await, [3].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn target_in_the_owners_zone_fills_before_it_joins_the_group() {
+    const GET_LATENCY: Duration = Duration::from_millis(500);
+    const POLL_INTERVAL: Duration = Duration::from_millis(100);
+    let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::default()));
+    let start_node = async |id: &str| {
+        let start = network.start_node(directory.path(), id, VersionRange::default());
+        start.await.unwrap()
+    };
+    let node = start_node("zone1-rack1").await;
+    let tenants =
+        Vec::<TenantName>::from_iter((0..4).map(|index| format!("t{index}").parse().unwrap()));
+    for tenant in &tenants {
+        node.tenants.create_tenant(tenant).await.unwrap();
+        let sql = "CREATE TABLE item AS SELECT randomblob(2000000) AS body";
+        execute_sql(&node, tenant, sql).await.unwrap();
+        let snapshot = node.tenants.run_operation(tenant, Operation::Snapshot);
+        snapshot.await.unwrap();
+    }
+    // It starts first, so that it is the first to ask for a tenant.
+    let _target = start_node("zone1-rack2").await;
+    sleep(Duration::from_secs(16)).await;
+    let _others = [
+        start_node("zone2-rack1").await,
+        start_node("zone3-rack1").await,
+    ];
+    sleep(Duration::from_secs(10)).await;
+    network.stores.lock()["zone1-rack2"]
+        .config_mut(|config| config.wait_get_per_call = GET_LATENCY);
+
+    for _ in 0..1200 {
+        for tenant in &tenants {
+            let status = node.status.get_tenant_status(tenant).await.unwrap();
+            if status.owner.as_deref() == Some("zone1-rack2") {
+                return;
+            }
+            if status.standby.as_deref() == Some("zone1-rack2") {
+                assert!(status.standby_bytes >= 2_000_000, "{status:?}");
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    panic!("no tenant has moved to the target");
+}
