@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Placement without a planner](placement.md)
 - [Zones](zones.md)
 - [Slow servers](slow-servers.md)
+- [Failovers from servers that stall](stalling-servers.md)
 - [One budget for repair work](repair-budget.md)
 - [Overload after the loss of a zone](cpu-pressure.md)
 - [Closing idle tenants](idle-tenants.md)

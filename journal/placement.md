@@ -129,3 +129,22 @@ Every owner can compute that number from the member list. It now divides a candi
 | Weighted, of one | 6 / 9 / 13 / 18 | 1.45 |
 
 The rest is the variance of independent choices. Existing groups keep their standbys.
+
+## Counting what a server would inherit
+
+After six losses with empty returns, the rule above still passed one server 31 tenants. It compared total loads, which say little about one rack. A ping reply now has the number of tenants that its sender would inherit from the rack of the pinging server.
+
+A throwaway model had 600 servers in 20 racks and three zones, 40,000 tenants, and counts as old as the pings. All new rules kept roles off a seventh of the servers, which raises their medians. Each cell is the sixth loss of one seed, or the range over three.
+
+| Choice of the standby | Inherited: median; most | Most new standbys on one server in that loss |
+|---|---|---|
+| The least loaded of three | 7 to 8; 19 to 22 | 103 to 118 |
+| The first whose count is within the partners' median | 9; 15 | 116 |
+| The same, with the witness as the first candidate | 10; 17 | 90 |
+| The lowest count of three, with the witness | 9; 14 | 112 |
+| The first within the count of two thirds, with the witness | 10 to 11; 17 to 21 | 61 to 84 |
+| **The same, plus the owner's own choices of the last 5 s** | 10 to 11; 15 to 17 | 61 to 80 |
+
+**The last column was the surprise.** A kept witness leaves only the lost rack's zone for the new standby, and only about five common partners there. So a third of the fleet loaded all new standbys, and the empty servers most. A witness has no pages either, so it can take that role at no cost, which uses a second zone. Rules that prefer the lowest count send every owner to the same empty servers.
+
+With the servers' own function, 21 racks and no stalls, the test's six losses give 5; 8, 6; 9, 7; 12, 7; 11, 8; 15 and 9; 15, and at most 51 new standbys on a server. The median grows because moves are off and the returned racks own nothing. In `returned_servers_inherit_twice_as_many.py` the most standby roles fell from 108 to 71, and the next loss passed a server 15 at the median and 19 at most, against 11 and 26.

@@ -142,3 +142,22 @@ At 1 Gbit/s the fill used 76% of the link, so the target of 80% is still **misse
 Among 600 servers, 21 to 47% of the lost tenants had no loaded standby. An owner that opened from the bucket lacked its working set, so its standby downloaded the same bytes at the same time, while the egress was the limit and fills took most of it. The owner now answers that it is loading, and the standby waits for up to 60 s (`2a13ee90`). A standby's first reads, one for each MiB of its budget, also go before others' later ones: the indexes and interior pages come first, and the sketches are most of the bytes. Neither change was timed by itself.
 
 A status gave zero bytes for every standby that had not finished loading, as it did on `e4f45971`. So the standbys "without bytes" in one benchmark were unloaded ones; why they were was not traced. It now gives their bytes so far.
+
+## Under CPU pressure
+
+A first load waited in the queue for spare CPU at every step: the open, each batch of hot pages, and twice for each read ([bug 366](bugs/366-standbys-load-slowly.md)). That queue passes 50 waiters a second. A first load now has a rate instead: 32 MB/s under pressure and 100 MB/s otherwise, with eight reads in flight, since a call between stalling servers takes tens of ms. Routine updates still queue, before they take a permit. After a failover the loads start within a third of the earlier spread, which is 2 s among 600 servers; that was not timed.
+
+| `new_standbys_load_slowly_under_cpu_pressure.py` | Lost tenants with a loaded standby, of 66 |
+|---|---|
+| `0059abb1`, two runs | 9 and 5 after 21 s |
+| With the rate, one run of a dev build | All after 8 s |
+| The same, without fills | All after 5 s |
+
+An owner that had no loaded standby needs the store. A server gave such reads four fifths of its window, but its fills kept that window's target low. In the minute after a failure they now wait while the server loads any working set. In virtual time, 40 servers share 140 MB/s, and ten of them load 45 working sets of 8 MB, up to eight on one:
+
+| The loading servers' fills | Median; longest, in s |
+|---|---|
+| Continue | 9.4; 18.9 |
+| **Wait** | 8.1; 12.8 |
+
+The link could carry them in 2.6 s. The other servers' fills shrink only as fast as their windows follow the higher target. Stopping them needs a signal that is faster than the partners' pings, and a still higher target would delay misses.

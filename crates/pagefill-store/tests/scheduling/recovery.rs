@@ -108,3 +108,44 @@ async fn working_sets_after_a_loss_take_the_link_from_other_servers_fills() {
     assert!(load_share > 0.4, "{load_share:.2} of the link");
     assert!(p99 <= 105 && link_use > 0.85, "{p99} ms at {link_use:.2}");
 }
+
+/// Returns the sorted seconds that 45 working sets of about 8 MB take, up to eight on a server. The
+/// link has 0.7 MB/s for each of 200 lost tenants, and the fills of an earlier loss have saturated it.
+async fn time_working_sets(holds_fills: bool) -> Vec<f64> {
+    let (network, stores) = create_servers(40, Tuning::default());
+    network.lock().links = vec![Link::new(140e6)];
+    stores.iter().for_each(|store| store.set_server_count(600));
+    join_all(stores.iter().map(|store| measure_p99(store, "a/a", Commit))).await;
+    let start_fills = |store| ["a/0", "a/1", "a/2"].map(|key| Reader::start(store, key, Fill, 2));
+    let _fills = Vec::from_iter(stores.iter().map(start_fills));
+    sleep(Duration::from_secs(8)).await;
+    stores.iter().for_each(Store::yield_background);
+    let started_at = Instant::now();
+    let load_working_set = async |index: usize| {
+        let (store, key) = (&stores[(2 * index + 1).isqrt()], format!("a/load{index}"));
+        let read = async |_| {
+            store
+                .get_range(&key, 0..READ_BYTES, Maintenance)
+                .await
+                .unwrap()
+        };
+        let load = join_all((0..8_000_000_u64.div_ceil(READ_BYTES)).map(read));
+        match holds_fills {
+            true => store.run_before_fills(load).await,
+            false => load.await,
+        };
+        started_at.elapsed().as_secs_f64()
+    };
+    let mut seconds = join_all((0..45).map(load_working_set)).await;
+    seconds.sort_by(f64::total_cmp);
+    seconds
+}
+
+#[tokio::test(start_paused = true)]
+async fn working_sets_load_sooner_while_their_servers_hold_fills() {
+    let seconds = [
+        time_working_sets(false).await,
+        time_working_sets(true).await,
+    ];
+    assert!(seconds[1][42] < 0.8 * seconds[0][42], "{seconds:.1?}");
+}
