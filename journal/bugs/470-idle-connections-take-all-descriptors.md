@@ -9,5 +9,6 @@
 - **Not chosen:** refusing new connections, which have no tenant yet, and so would lock out all tenants; and a limit for each address, which a load balancer would exceed.
 - **Failed first:** each new connection evicted a further batch while the last was still closing, so a burst evicted every connection.
 - **Test:** `largest_group_loses_its_longest_idle_connections` in `crates/pagefill-server/src/listener/connection_table.rs`.
+- **Measured:** while 19,900 connections were opened and kept on a server with 20,000 descriptors, another tenant's misses took 54 / 87 ms (median / p99) and its commits 66 / 92, against 49 / 77 and 59 / 84, with no error. That is one run on a loaded machine.
 - **Cost:** one reading of the clock for each read and write, and a hash for each request.
 - **Limits:** an evicted connection is closed without a message. The proxy verifies no token, so it takes a connection's tenant on trust.

@@ -62,5 +62,6 @@ pub use session::Session;
 pub use statement_costs::{StatementCost, StatementCosts};
 pub use stored_sql::StoredSql;
 pub use stream_effects::StreamEffects;
+pub use string_functions::register_stoppable_functions;
 pub use temporary_file::{TemporaryFile, record_temporary_file_error};
 pub use verification::Verifier;

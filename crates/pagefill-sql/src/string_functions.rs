@@ -9,7 +9,7 @@ mod pattern;
 
 use std::collections::HashSet;
 use std::ffi::{CStr, c_int};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::{ptr, slice};
 
 use memchr::memmem;
@@ -19,6 +19,7 @@ use rusqlite::{Connection, ffi};
 
 use self::pattern::Syntax;
 use crate::executor::Executor;
+use crate::is_thread_stopped;
 use crate::sandbox::Sandbox;
 
 /// A function checks for an interrupt each time that it has compared this many bytes.
@@ -107,6 +108,20 @@ pub(crate) unsafe fn register_string_functions(
         check_code(code)?;
     }
     Ok(())
+}
+
+/// Gives a `connection` without a session the servers' functions. A long call fails once
+/// [`is_thread_stopped`] holds.
+pub fn register_stoppable_functions(connection: &Connection) -> rusqlite::Result<()> {
+    static SANDBOX: LazyLock<Mutex<Sandbox>> = LazyLock::new(|| {
+        Mutex::new(Sandbox {
+            should_stop: Some(Arc::new(is_thread_stopped)),
+            ..Sandbox::default()
+        })
+    });
+    pagefill_functions::register_interruptible_functions(connection, Arc::new(is_thread_stopped))?;
+    // SAFETY: the sandbox is static.
+    unsafe { register_string_functions(connection, &raw const *SANDBOX, false) }
 }
 
 fn check_code(code: c_int) -> rusqlite::Result<()> {
@@ -461,4 +476,19 @@ fn decode_hex(call: &Call<'_>) -> Outcome {
         }
     }
     call.return_blob(&output)
+}
+
+#[test]
+fn long_call_without_a_session_ends_when_its_thread_is_stopped() {
+    let connection = Connection::open_in_memory().unwrap();
+    register_stoppable_functions(&connection).unwrap();
+    let sql = "SELECT hex(zeroblob(20000)) GLOB '*' || hex(zeroblob(1000)) || '[1]'";
+    let run = || connection.query_one(sql, [], |row| row.get::<_, bool>(0));
+    let error = crate::run_until_stopped(Arc::new(|| true), run)
+        .unwrap()
+        .unwrap_err();
+    assert_eq!(
+        error.sqlite_error_code(),
+        Some(rusqlite::ErrorCode::OperationInterrupted)
+    );
 }

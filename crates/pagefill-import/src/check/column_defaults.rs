@@ -63,7 +63,7 @@ fn is_version_independent(declared_type: &str, default: &str) -> bool {
 /// Returns whether `ADD COLUMN` refuses `default`, such as `CURRENT_TIMESTAMP`, for a table with rows.
 fn is_non_constant(default: &str) -> Result<bool> {
     let connection = Connection::open_in_memory()?;
-    pagefill_functions::register_functions(&connection)?;
+    pagefill_sql::register_stoppable_functions(&connection)?;
     connection.execute("CREATE TABLE sample AS SELECT 1", [])?;
     let sql = format!("ALTER TABLE sample ADD COLUMN added DEFAULT ({default}\n)");
     Ok((connection.execute(&sql, []))

@@ -46,6 +46,10 @@ fn find_missing_extension(
     let results = session.execute(&[serde_json::from_value(request)?], Access::ReadWrite);
     let results = serde_json::to_value(results)?;
     let message = results[0]["error"]["message"].as_str().unwrap_or_default();
+    ensure!(
+        results[0]["error"]["code"] != "SQLITE_NOMEM",
+        "the schema needs too much memory to compile; simplify its views and triggers"
+    );
     let is_missing = (MISSING_EXTENSION_MESSAGES.iter()).any(|part| message.contains(part))
         || (message.split_once(MISSING_TABLE_PREFIX))
             .is_some_and(|(_, name)| !names.contains(&name.to_lowercase()));

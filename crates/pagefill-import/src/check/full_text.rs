@@ -254,7 +254,7 @@ pub fn check_full_text_indexes(
 /// `connection` must be that of a copy.
 pub fn rebuild_full_text_indexes(connection: &Connection, names: &[String]) -> Result<()> {
     // The content can be a view or a generated column.
-    pagefill_functions::register_functions(connection)?;
+    pagefill_sql::register_stoppable_functions(connection)?;
     for name in names {
         tracing::warn!("rebuilding full-text index {name} for the tenant");
         (connection.execute(&format_command(&quote_identifier(name), "rebuild"), []))

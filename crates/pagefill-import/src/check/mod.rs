@@ -13,7 +13,7 @@ mod view_rowids;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use pagefill_functions::register_functions;
+use pagefill_sql::register_stoppable_functions;
 use rusqlite::Connection;
 
 pub use computed_indexes::rebuild_stale_indexes;
@@ -44,7 +44,7 @@ pub struct IntegrityCheckFailure;
 
 /// Leaves the servers' functions registered on `connection`, for the checks and repairs that follow.
 fn check_schema(connection: &Connection, policy: CheckPolicy) -> Result<()> {
-    register_functions(connection)?;
+    register_stoppable_functions(connection)?;
     extensions::check_extensions(connection)?;
     if !policy.accepts_server_semantics {
         semantics::check_semantics(connection)?;
