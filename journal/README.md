@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Failovers from servers that stall](stalling-servers.md)
 - [One budget for repair work](repair-budget.md)
 - [Overload after the loss of a zone](cpu-pressure.md)
+- [Admitting requests that miss pages](cold-admission.md)
 - [Closing idle tenants](idle-tenants.md)
 - [Proving that peers serve the same bucket](bucket-identity.md)
 - [Rolling upgrades](rolling-upgrades.md)

@@ -16,6 +16,8 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
 /// For each refused arrival, one request of the burst that has waited this long is dropped.
 const MAX_DELAY: Duration = Duration::from_millis(75);
+/// Within `OVERLOAD_MEMORY` of a refusal, a queue with this delay is not short, however few wait in it.
+const MAX_OVERLOAD_SHORT_DELAY: Duration = Duration::from_millis(100);
 /// The service rate is a mean over about this much time with a queue.
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
 /// A longer gap between grants is a pause of the process, and says nothing about its rate.
@@ -24,15 +26,17 @@ const MAX_SERVICE_GAP: Duration = Duration::from_millis(50);
 pub struct DelayControl {
     /// A shorter queue refuses nothing: a few clients with slow requests are not an overload.
     min_waiter_count: usize,
-    /// That holds only while `last_delay` is below this.
-    max_short_delay: Duration,
-    /// How long the last granted request has waited, unless the queue has been empty since.
-    last_delay: Duration,
+    /// That holds only until a request waits this long.
+    max_short_delay: Option<Duration>,
+    /// Whether one has, since the queue was last empty.
+    has_long_delay: bool,
     /// Decaying sums over the grants to waiters, in seconds.
     served_cost: f64,
     service_time: f64,
     /// The last grant, or the arrival at an empty queue.
     service_start: Option<Instant>,
+    /// The arrival at an empty queue.
+    queue_start: Option<Instant>,
     over_target_since: Option<Instant>,
     last_refusal: Option<Instant>,
     /// The requests that were accepted over the target, less those that have been dropped or may be.
@@ -46,11 +50,12 @@ impl DelayControl {
         let service_time = TARGET_DELAY.as_secs_f64() / 4.0;
         Self {
             min_waiter_count,
-            max_short_delay: Duration::MAX,
-            last_delay: Duration::ZERO,
+            max_short_delay: None,
+            has_long_delay: false,
             served_cost: service_time * core_count as f64,
             service_time,
             service_start: None,
+            queue_start: None,
             over_target_since: None,
             last_refusal: None,
             burst_count: 0,
@@ -61,13 +66,26 @@ impl DelayControl {
     /// For a queue of cheap requests, in which few waiters and a long delay mean that the server is slow.
     pub fn with_max_short_delay(self, max_short_delay: Duration) -> Self {
         Self {
-            max_short_delay,
+            max_short_delay: Some(max_short_delay),
             ..self
         }
     }
 
     pub fn is_short_queue(&self, waiter_count: usize) -> bool {
-        waiter_count < self.min_waiter_count && self.last_delay < self.max_short_delay
+        waiter_count < self.min_waiter_count && !self.has_long_delay
+    }
+
+    fn has_recent_refusal(&self, now: Instant) -> bool {
+        (self.last_refusal).is_some_and(|time| now - time <= OVERLOAD_MEMORY)
+    }
+
+    pub fn predict_delay(&self, cost_ahead: Duration) -> Duration {
+        cost_ahead.mul_f64(self.service_time / self.served_cost)
+    }
+
+    /// Returns for how long the queue has had waiters.
+    pub fn get_queue_age(&self, now: Instant) -> Duration {
+        self.queue_start.map_or(Duration::ZERO, |time| now - time)
     }
 
     /// Fails with the predicted delay if a request that has `cost_ahead` before it must be refused.
@@ -77,15 +95,13 @@ impl DelayControl {
         waiter_count: usize,
         now: Instant,
     ) -> Result<(), Duration> {
-        let delay = cost_ahead.mul_f64(self.service_time / self.served_cost);
+        let delay = self.predict_delay(cost_ahead);
         if self.is_short_queue(waiter_count) || delay <= TARGET_DELAY {
             return Ok(());
         }
         if now - *self.over_target_since.get_or_insert(now) < BURST_INTERVAL
             && delay < MAX_BURST_DELAY
-            && self
-                .last_refusal
-                .is_none_or(|time| now - time > OVERLOAD_MEMORY)
+            && !self.has_recent_refusal(now)
         {
             self.burst_count += 1;
             return Ok(());
@@ -99,6 +115,7 @@ impl DelayControl {
 
     pub fn record_wait(&mut self, now: Instant) {
         self.service_start.get_or_insert(now);
+        self.queue_start.get_or_insert(now);
     }
 
     /// Returns whether the next waiter is refused. `waiter_count` others remain.
@@ -111,7 +128,10 @@ impl DelayControl {
 
     /// Records a grant to a request that has waited for `delay`.
     pub fn record_grant(&mut self, cost: Duration, delay: Duration, now: Instant) {
-        self.last_delay = delay;
+        self.has_long_delay |= self.max_short_delay.is_some_and(|max_delay| {
+            delay >= max_delay
+                || (delay >= MAX_OVERLOAD_SHORT_DELAY && self.has_recent_refusal(now))
+        });
         let gap = (now - self.service_start.replace(now).unwrap_or(now)).min(MAX_SERVICE_GAP);
         let decay = 1.0 - gap.div_duration_f64(RATE_INTERVAL);
         self.served_cost = self.served_cost * decay + cost.as_secs_f64().max(1e-6);
@@ -119,9 +139,9 @@ impl DelayControl {
     }
 
     pub fn record_empty_queue(&mut self) {
-        (self.service_start, self.over_target_since) = (None, None);
+        (self.service_start, self.queue_start, self.over_target_since) = (None, None, None);
         (self.burst_count, self.drop_credit) = (0, 0);
-        self.last_delay = Duration::ZERO;
+        self.has_long_delay = false;
     }
 }
 
@@ -197,6 +217,8 @@ mod tests {
             simulate_controlled_queue(control, 20, |time_ms| usize::from(time_ms % 10 == 0));
         assert_eq!(served.len(), 500);
         assert!(!refused.is_empty());
+        // The first overload is found late. The delay then stays short.
+        assert!(served[150..].iter().all(|delay| delay.as_millis() < 250));
         assert!(get_99th_percentile(served) < Duration::from_millis(1100));
     }
 

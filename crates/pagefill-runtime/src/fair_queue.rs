@@ -171,6 +171,20 @@ impl<W> FairQueue<W> {
         Some((demand, waiter))
     }
 
+    /// Makes the holder of `demand`, which `pop_waiter` has just returned, hold `unit_count` units instead.
+    pub fn resize_grant(&mut self, demand: Demand, unit_count: u64) {
+        let flow = self
+            .flows
+            .get_mut(&demand.tenant)
+            .expect("the tenant holds units");
+        flow.used_count += unit_count;
+        self.used_count += unit_count;
+        if let Some(key) = flow.key {
+            self.ready.remove(&key);
+        }
+        self.release_units(demand.tenant, demand.unit_count);
+    }
+
     /// The caller then calls `pop_waiter` until it returns `None`.
     pub fn release_units(&mut self, tenant: TenantId, unit_count: u64) {
         let flow = self.flows.get_mut(&tenant).expect("the tenant holds units");
@@ -180,8 +194,9 @@ impl<W> FairQueue<W> {
     }
 
     /// Like `release_units` for every grant so far. Their holders must not release them again.
-    pub fn release_all_units(&mut self) {
-        self.used_count = 0;
+    /// Later grants have `capacity`.
+    pub fn release_all_units(&mut self, capacity: Capacity) {
+        (self.used_count, self.capacity) = (0, capacity);
         self.flows.retain(|_, flow| {
             flow.used_count = 0;
             self.ready.extend(flow.key);
@@ -283,7 +298,7 @@ mod tests {
         assert!(queue.pop_waiter().is_none());
         assert_eq!(queue.try_acquire(2, 1), Ok(()));
         assert_eq!(queue.try_acquire(3, 1), Err(LimitScope::Server));
-        queue.release_all_units();
+        queue.release_all_units(queue.capacity);
         assert_eq!(list_grants(&mut queue, 9), [1]);
     }
 

@@ -19,18 +19,16 @@ use pagefill_volume::{Change, Snapshot, Volume};
 use parking_lot::Mutex;
 use rusqlite::ErrorCode;
 use tokio::{
-    runtime::Handle,
     sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore},
     time::Instant,
 };
 
 use crate::{
-    FileError, MissStatistics, Predictor, Workload,
+    FileError, MissStatistics, PassScheduler, Predictor, Workload,
     auto_vacuum::observe_vacuums,
     heap::{TenantScope, exceeds_idle_share, has_room_for_caches},
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
-    pass_queue::PassQueue,
     run_ahead::RunAhead,
     temporary_file::forbid_large_files,
     trace::Budget,
@@ -55,17 +53,13 @@ pub struct DatabaseOptions {
 /// What all of a server's databases share.
 #[derive(Debug)]
 pub struct SharedResources {
-    pub(crate) pass_queue: PassQueue,
     /// One for each database that keeps spare connections.
     spare_permits: Arc<Semaphore>,
 }
 
 impl Default for SharedResources {
     fn default() -> Self {
-        let worker_count =
-            Handle::try_current().map_or(1, |runtime| runtime.metrics().num_workers());
         Self {
-            pass_queue: PassQueue::new(worker_count),
             spare_permits: Semaphore::new(MAX_SPARE_DATABASE_COUNT).into(),
         }
     }
@@ -306,6 +300,16 @@ impl Database {
             }
         }
         statistics
+    }
+
+    /// Makes every later pass of a prefetch or a prediction wait for `scheduler`. Only the first call has an effect.
+    pub fn set_pass_scheduler(&self, scheduler: Box<dyn PassScheduler>) {
+        _ = self.run_ahead.pass_scheduler.set(scheduler);
+    }
+
+    /// Returns whether the server has capacity for a prefetch of `workload` that no request waits for.
+    pub fn admits_optional_prefetch(&self, workload: &Workload) -> bool {
+        self.run_ahead.admits_optional_pass(workload)
     }
 
     /// Returns whether run-ahead finds a page that `workload` would wait for. It fetches nothing.

@@ -17,7 +17,7 @@ mod journal;
 mod live_file;
 mod miss;
 mod miss_run;
-mod pass_queue;
+mod pass_scheduler;
 mod placeholder;
 mod prediction;
 mod quota;
@@ -39,6 +39,7 @@ pub use database::{
 };
 pub use heap::{install_allocator, set_heap_limit};
 pub use miss::MissStatistics;
+pub use pass_scheduler::{Pass, PassScheduler};
 pub use prediction::{Observation, Predictor};
 pub use run_ahead::Workload;
 pub use vfs::{FileError, TemporaryDatabase};

@@ -8,9 +8,9 @@ use std::{
 
 use futures::future::try_join_all;
 use pagefill_format::PageNumber;
-use pagefill_storage::run_blocking_with_priority;
+use pagefill_storage::run_blocking;
 use pagefill_volume::{FetchOptions, Volume};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::{
     run_ahead::{RunAhead, Workload},
@@ -20,10 +20,8 @@ use crate::{
 /// Up to this many pages are fetched separately, so that the store duplicates each request.
 /// That covers most writes, which have one more round trip to wait for.
 const MAX_SEPARATE_FETCH_COUNT: usize = 12;
-/// The pass of a predicted statement waits as if its tenant had run this many more.
-const PREDICTION_RANK: u32 = 8;
-/// A first request seldom needs more passes.
-const MIN_LOW_PRIORITY_RANK: u32 = 3;
+/// A pass reports at most this many pages to its scheduler. More are read together.
+const MAX_REPORTED_PAGE_COUNT: usize = 100;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
 
@@ -118,23 +116,32 @@ impl RunAhead {
         self.run_queued_pass(workload, |misses| misses).await
     }
 
+    pub fn admits_optional_pass(&self, workload: &Workload) -> bool {
+        (self.pass_scheduler.get()).is_none_or(|scheduler| scheduler.admits_optional_pass(workload))
+    }
+
     /// `wrap_misses` runs on the thread of the pass, also if the caller has stopped waiting.
     async fn run_queued_pass<T: Send + 'static>(
         self: &Arc<Self>,
         workload: &Arc<Workload>,
         wrap_misses: impl FnOnce(PredictedMisses) -> T + Send + 'static,
     ) -> T {
-        let (run_ahead, workload) = (self.clone(), workload.clone());
-        let permit = self.pass_permits.clone().acquire_owned().await;
-        let rank =
-            self.pass_usage.count_pass() + PREDICTION_RANK * u32::from(workload.is_predicted);
-        let is_low_priority = rank >= MIN_LOW_PRIORITY_RANK && self.volume.is_failover_burst();
-        let pass = run_blocking_with_priority(is_low_priority, move || {
-            let misses = run_ahead.speculate(&workload, Budget::INITIAL);
-            drop(permit);
-            wrap_misses(misses)
-        });
-        self.options.shared.pass_queue.run_pass(rank, pass).await
+        let (run_ahead, pass_workload) = (self.clone(), workload.clone());
+        let (sender, receiver) = oneshot::channel();
+        let pass = move || {
+            let misses = run_ahead.speculate(&pass_workload, Budget::INITIAL);
+            let new_page_count = (misses.list_missed_pages().into_iter())
+                .filter(|page_number| !run_ahead.volume.is_being_read(*page_number))
+                .take(MAX_REPORTED_PAGE_COUNT)
+                .count();
+            _ = sender.send(wrap_misses(misses));
+            new_page_count
+        };
+        match self.pass_scheduler.get() {
+            Some(scheduler) => scheduler.run_pass(workload, Box::new(pass)).await,
+            None => _ = run_blocking(pass).await,
+        }
+        receiver.await.expect("the pass has ended")
     }
 
     /// Fetches the pages of `misses`, and meanwhile starts to fetch those that they lead to.

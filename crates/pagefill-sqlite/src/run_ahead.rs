@@ -4,7 +4,10 @@
 //! only thing that leaves that connection is `PredictedMisses`, which holds page numbers, and for
 //! a predicted statement rows that lead only to further predictions.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, OnceLock, atomic::AtomicBool},
+    time::Instant,
+};
 
 use pagefill_format::{PageSource, btree::read_u32};
 use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult};
@@ -13,20 +16,18 @@ use pagefill_sql::{
 };
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use crate::{
-    DatabaseOptions, FileError,
+    DatabaseOptions, FileError, PassScheduler,
     filters::install_hooks,
     heap::TenantScope,
-    pass_queue::PassUsage,
     sketch::SketchReader,
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
     vfs::{DatabaseFile, invalidate_page_cache, open_configured_connection},
 };
 
-/// Also the limit on concurrent passes of prefetches, so that none of them parses the schema again.
+/// A `PassScheduler` runs about this many passes of a tenant at once, so that none parses the schema again.
 const MAX_IDLE_SPECULATOR_COUNT: usize = 3;
 /// A pass is repeated when it finds the whole of a string that it had read cut in a sketch.
 const MAX_PASS_COUNT: usize = 3;
@@ -44,6 +45,8 @@ pub struct Workload {
     /// How many result rows a pass returns, from which further statements are predicted.
     pub(crate) predicted_row_count: usize,
     pub(crate) is_predicted: bool,
+    /// Whether its passes precede others. It is set at first, for a request whose tenant has no owner yet.
+    pub is_urgent: AtomicBool,
 }
 
 impl Workload {
@@ -63,6 +66,7 @@ impl Workload {
             stored_sql,
             predicted_row_count: 0,
             is_predicted: false,
+            is_urgent: true.into(),
         }
     }
 }
@@ -143,8 +147,7 @@ pub(crate) struct RunAhead {
     pub volume: Arc<Volume>,
     pub options: DatabaseOptions,
     idle_speculators: Mutex<Vec<Speculator>>,
-    pub pass_permits: Arc<Semaphore>,
-    pub pass_usage: PassUsage,
+    pub pass_scheduler: OnceLock<Box<dyn PassScheduler>>,
 }
 
 fn has_triggers(session: &mut Session) -> bool {
@@ -171,8 +174,7 @@ impl RunAhead {
             volume,
             options,
             idle_speculators: Mutex::default(),
-            pass_permits: Semaphore::new(MAX_IDLE_SPECULATOR_COUNT).into(),
-            pass_usage: Default::default(),
+            pass_scheduler: OnceLock::new(),
         }
     }
 

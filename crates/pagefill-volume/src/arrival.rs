@@ -77,11 +77,6 @@ impl PageWaiters {
 }
 
 impl Volume {
-    /// Returns whether a peer of this server has just failed.
-    pub fn is_failover_burst(&self) -> bool {
-        (self.log.bucket.store.get_cpu_pressure()).is_failover_burst()
-    }
-
     /// Returns once some page of `pages` needs no fetch.
     pub async fn wait_for_any_page(&self, pages: &[PageNumber]) {
         let registration = self.page_waiters.register(pages);

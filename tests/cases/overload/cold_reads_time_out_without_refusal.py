@@ -23,7 +23,7 @@ from support.traffic import (
     wait_for_servers,
 )
 
-CASES = [Case(bug=362, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine")]
+CASES = [Case(bug=362, excluded="It measures rates, and needs a quiet machine")]
 RESOURCES = Resources(seconds=50, cores=2, memory_gib=2)
 
 ISSUE_COUNT, TENANT_COUNT, CALIBRATION_RATE = 100_000, 40, 60

@@ -15,7 +15,7 @@ from support.authentication import create_tenant, start_cluster
 from support.http import build_pipeline, send_http
 from support.processes import get_cpu_seconds
 
-CASES = [Case(bug=378, expected_failure="under a quota of", intermittent="it measures a duration or a rate")]
+CASES = [Case(bug=378)]
 RESOURCES = Resources(cores=3)
 DURATION_SECONDS = 8
 MAX_CORES = 0.5

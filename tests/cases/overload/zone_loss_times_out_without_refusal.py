@@ -26,7 +26,7 @@ from support.traffic import (
     wait_for_servers,
 )
 
-CASES = [Case(bug=362, expected_failure="expected ", excluded="It measures rates, and needs a quiet machine")]
+CASES = [Case(bug=362, excluded="It measures rates, and needs a quiet machine")]
 RESOURCES = Resources(seconds=90, cores=5, memory_gib=6)
 
 ISSUE_COUNT, TENANT_COUNT, CPU_SHARE = 100_000, 120, 0.65

@@ -21,7 +21,9 @@ use crate::{
         scheduler::{
             Permit, Refusal, Resource, Scheduler,
             account::{Account, Role, get_overhead},
-            describe_scope, report_overload,
+            describe_scope,
+            passes::TenantPasses,
+            report_overload,
         },
         waiter_limit::WaiterLimit,
     },
@@ -73,7 +75,7 @@ pub(super) struct Claim {
 
 impl Job {
     /// A refusal would end an open stream.
-    fn may_be_refused(&self) -> bool {
+    pub(super) fn may_be_refused(&self) -> bool {
         self.connection.is_none() && !self.is_urgent
     }
 
@@ -111,6 +113,16 @@ impl Admission {
         );
     }
 
+    /// Puts the passes of run-ahead of `replica` under the scheduler.
+    pub fn schedule_passes(&self, replica: &Replica, pressure: Arc<CpuPressure>) {
+        let passes = TenantPasses::new(
+            self.scheduler.clone(),
+            replica.get_account().clone(),
+            pressure,
+        );
+        replica.database.set_pass_scheduler(Box::new(passes));
+    }
+
     /// Returns false if no queue can refuse a request now.
     pub fn is_congested(&self) -> bool {
         [Resource::Turn, Resource::Core]
@@ -130,6 +142,15 @@ impl Admission {
             (self.scheduler).check_delay(Resource::Core, account.create_core_demand())?;
         }
         (self.scheduler).check_delay(Resource::Turn, account.create_turn_demand(false))
+    }
+
+    /// Refuses a copy of a request with a key if the tenant's recorded responses have used up its CPU quota.
+    pub(super) async fn admit_keyed_copy(&self, replica: &Replica) -> Result<(), RequestError> {
+        let cpu_quota = replica.log.lock_head().manifest.cpu_quota;
+        match replica.get_account().check_replay_quota(cpu_quota) {
+            Ok(()) => Ok(()),
+            Err(refusal) => Err(Box::pin(refusal.report()).await),
+        }
     }
 
     /// Refuses at once when too many requests are waiting, in the tenant or on the server.
@@ -176,13 +197,29 @@ impl Admission {
         Err(report_overload("owner_lookups", scope, message))
     }
 
-    /// Refuses an admitted request that has missed a page, when too many others have or their misses are overdue.
-    pub(super) fn admit_cold_request(
+    /// Refuses a request whose passes of run-ahead would wait too long for the CPU.
+    pub(super) async fn admit_prefetch(
         &self,
         replica: &Replica,
+        workload: &Workload,
+        deadline: Instant,
+    ) -> Result<(), RequestError> {
+        let remaining_time = deadline - Instant::now();
+        match (self.scheduler).check_pass_delay(replica.get_account(), workload, remaining_time) {
+            Ok(()) => Ok(()),
+            Err(refusal) => Err(refusal.report().await),
+        }
+    }
+
+    /// Refuses an admitted request that has missed a page, when too many others have or their misses are overdue.
+    pub(super) async fn admit_cold_request(
+        &self,
+        replica: &Replica,
+        workload: &Workload,
         byte_count: usize,
         deadline: Instant,
     ) -> Result<Permit, RequestError> {
+        self.admit_prefetch(replica, workload, deadline).await?;
         // A request may need two rounds of misses. If it expired between them, it would waste the first.
         let max_delay = ((deadline - Instant::now()) / 2).clamp(MIN_MISS_BACKLOG, MAX_MISS_BACKLOG);
         if replica.volume.has_miss_backlog(max_delay) {
@@ -207,6 +244,7 @@ impl Admission {
         let (account, may_write) = (job.replica.get_account(), job.may_write());
         let role = job.owner.as_ref().map(|(owner, _)| owner.first_epoch);
         job.is_urgent = account.count_request(role, arrived_at);
+        job.workload.is_urgent.store(job.is_urgent, Relaxed);
         let quota_delay = account.charge_quota(get_overhead(may_write));
         if job.holds_write_lock() {
             return Ok(());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefill_format::{KeyOutcome, TenantName, Txid};
+use pagefill_format::{ExecutionCost, KeyOutcome, TenantName, Txid};
 use pagefill_storage::IdempotencyLookup;
 use tokio::time::{Instant, timeout};
 
@@ -139,11 +139,21 @@ impl Executor {
             return Ok(redirect());
         };
         let execute = async {
+            // A refusal would deny the router's earlier attempt, which may have been applied.
+            if key.is_some() && attempt.retry.is_none() {
+                self.admission.admit_keyed_copy(&replica).await?;
+            }
             let decision =
                 self.decide_attempt(&replica, &owner, &pipeline, &guard, &attempt, key, lease);
             let key_lock = match decision.await {
                 Ok(ControlFlow::Continue(key_lock)) => key_lock,
                 Ok(ControlFlow::Break(body)) => {
+                    let cpu_time = replica.get_account().record_replay(body.len());
+                    let cost = ExecutionCost {
+                        cpu_time_us: cpu_time.as_micros() as u64,
+                        ..ExecutionCost::default()
+                    };
+                    self.meter.record_cost(tenant, cost);
                     let route = replica.get_route();
                     return Ok(Some(Reply::Response { body, route }));
                 }

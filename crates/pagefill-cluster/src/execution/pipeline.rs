@@ -218,6 +218,11 @@ impl Executor {
         if job.connection.is_some() || must_run_once(&workload).await {
             let misses = match job.needs_write_lock() {
                 true => {
+                    if job.may_be_refused() {
+                        self.admission
+                            .admit_prefetch(&replica, &workload, job.start_deadline)
+                            .await?;
+                    }
                     limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?
                 }
                 false => MissStatistics::default(),
@@ -230,11 +235,15 @@ impl Executor {
                 return Ok(outcome);
             }
         }
-        let _permits = self.admission.admit_cold_request(
-            &replica,
-            pipeline.requests.get_byte_count(),
-            job.start_deadline,
-        )?;
+        let _permits = self
+            .admission
+            .admit_cold_request(
+                &replica,
+                &workload,
+                pipeline.requests.get_byte_count(),
+                job.start_deadline,
+            )
+            .await?;
         let misses = limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?;
         self.run_prefetched_job(job, misses).await
     }
@@ -271,12 +280,17 @@ impl Executor {
         };
         Ok(match result {
             Ok(outcome) if outcome.is_aborted => {
-                let permits = self.admission.admit_cold_request(
-                    replica,
-                    pipeline.requests.get_byte_count(),
-                    deadline,
-                )?;
-                EarlyRun::Prefetched(permits, replica.database.prefetch(&workload).await)
+                let permits = self
+                    .admission
+                    .admit_cold_request(
+                        replica,
+                        &workload,
+                        pipeline.requests.get_byte_count(),
+                        deadline,
+                    )
+                    .await?;
+                let misses = limit_wait(deadline, replica.database.prefetch(&workload)).await?;
+                EarlyRun::Prefetched(permits, misses)
             }
             Ok(outcome) => EarlyRun::Finished(state, outcome.into()),
             Err(_) => EarlyRun::Skipped,

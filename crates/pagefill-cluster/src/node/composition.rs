@@ -197,6 +197,8 @@ impl Node {
 
 impl TenantTasks for Node {
     fn spawn_replica_tasks(&self, replica: &Arc<Replica>) {
+        let pressure = self.process.store.get_cpu_pressure().clone();
+        self.executor.admission.schedule_passes(replica, pressure);
         replica.spawn(self.follower.clone().run_follower(replica.clone()));
         replica.spawn(replica.clone().load_stored_profile());
     }

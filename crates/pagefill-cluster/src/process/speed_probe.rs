@@ -83,7 +83,7 @@ fn count_written_bytes() -> u64 {
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_writes() as u64 * SECTOR_BYTES)
 }
 
-fn read_cpu_time() -> Duration {
+pub(crate) fn read_cpu_time() -> Duration {
     (ClockId::CLOCK_PROCESS_CPUTIME_ID.now()).map_or(Duration::ZERO, Duration::from)
 }
 

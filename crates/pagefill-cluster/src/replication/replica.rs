@@ -161,7 +161,9 @@ impl Replica {
         step: impl Future<Output = T>,
     ) -> T {
         let prefetch = async {
-            if let Some(workload) = workload {
+            if let Some(workload) = workload
+                && self.database.admits_optional_prefetch(workload)
+            {
                 self.database.prefetch(workload).await;
             }
             std::future::pending().await

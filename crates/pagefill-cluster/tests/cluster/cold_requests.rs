@@ -95,6 +95,34 @@ async fn hot_requests_are_answered_while_cold_ones_fill_their_limit() {
     }
 }
 
+/// Each turn of the runtime takes 3 ms and brings one cold list, whose pass and reads need several turns.
+#[tokio::test(start_paused = true)]
+async fn cold_reads_beyond_the_capacity_are_refused_and_hot_ones_are_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 1).await;
+    let tenant = open_sparse_tenant(directory.path(), &network, &nodes[0]).await;
+    set_read_latency(&network, Duration::from_secs(8));
+    let mut requests = JoinSet::new();
+    let mut first_ids = (100..19_000).step_by(30);
+    let error = loop {
+        let first_id = first_ids.next().expect("a read is refused");
+        let ids = Vec::from_iter((first_id..first_id + 30).map(|id| id.to_string())).join(", ");
+        let sql = format!("SELECT version FROM item WHERE id IN ({ids})");
+        let (node, tenant) = (nodes[0].clone(), tenant.clone());
+        requests.spawn(async move { execute_sql(&node, &tenant, &sql).await });
+        tokio::time::advance(Duration::from_millis(3)).await;
+        if let Some(result) = requests.try_join_next() {
+            break result.unwrap().unwrap_err();
+        }
+    };
+    assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+    assert!(
+        error.message.contains("requests for missing pages wait"),
+        "{error}"
+    );
+    execute_sql(&nodes[0], &tenant, HOT_READ).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn cold_write_leaves_an_owner_that_has_lost_the_store() {
     let directory = tempfile::tempdir().unwrap();

@@ -62,6 +62,34 @@ async fn read_archived_keys(cluster: &Cluster) -> Vec<ArchivedKey> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recorded_responses_count_against_the_cpu_quota() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    let request =
+        KeyedRequest::new_opaque("INSERT INTO item VALUES (1) RETURNING hex(zeroblob(300000))");
+    let response = request.send(&cluster, 0, First).await.unwrap();
+    let tenants = &cluster.get_node(0).tenants;
+    // The write version rises once every member is known.
+    while (tenants
+        .set_cpu_quota(&cluster.tenant, "1m".parse().ok())
+        .await)
+        .is_err()
+    {
+        sleep(Duration::from_secs(1)).await;
+    }
+    for _ in 0..2 {
+        assert_eq!(
+            request.send(&cluster, 0, Repeat).await.as_ref(),
+            Ok(&response)
+        );
+        assert_eq!(
+            request.send(&cluster, 0, Repeat).await.err(),
+            Some(ErrorKind::Overloaded)
+        );
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_and_late_copies_get_one_response_across_a_failover() {
     let large_insert = "INSERT INTO item VALUES (1) RETURNING hex(randomblob(300000))";
     for (durability, sql) in LEVELS

@@ -229,6 +229,7 @@ impl Predictor {
         Some(Workload {
             predicted_row_count: rules.next().map_or(0, |_| MAX_LIST_LENGTH),
             is_predicted: true,
+            is_urgent: false.into(),
             ..Workload::new(
                 vec![StreamRequest::Execute { stmt }],
                 Default::default(),
@@ -260,6 +261,9 @@ impl Predictor {
         self.start_successors(&prediction, Rows::new(), depth);
         for _ in 0..MAX_ROUND_COUNT {
             let permit = self.pass_permits.acquire().await;
+            self.run_ahead
+                .admits_optional_pass(&workload)
+                .then_some(())?;
             let mut misses = self.run_ahead.run_pass(&workload).await;
             drop(permit);
             misses.is_complete().then_some(())?;

@@ -19,6 +19,10 @@ pub(crate) const TIME_SLICE: Duration = Duration::from_millis(25);
 /// The CPU time of a request outside SQLite.
 const READ_OVERHEAD: Duration = Duration::from_micros(30);
 const WRITE_OVERHEAD: Duration = Duration::from_micros(100);
+/// The expected cost of a tenant's first pass of run-ahead, with its store reads.
+const INITIAL_PASS_COST: Duration = Duration::from_millis(3);
+/// The CPU time to load, decompress and send this many bytes of a recorded response is a microsecond.
+const REPLAYED_BYTES_PER_US: u64 = 500;
 /// The weight of the newest run in each mean.
 const SAMPLE_WEIGHT: f32 = 0.25;
 /// A call that no hook can interrupt has blocked a worker thread. It may do so for 1 part in this many.
@@ -36,15 +40,22 @@ pub(crate) fn get_overhead(may_write: bool) -> Duration {
     }
 }
 
+fn update_mean_cost(mean: &mut Duration, cost: Duration) {
+    *mean = mean.mul_f32(1.0 - SAMPLE_WEIGHT) + cost.min(TIME_SLICE).mul_f32(SAMPLE_WEIGHT);
+}
+
 /// The first epoch of this server's ownership, or `None` on a follower.
 pub(crate) type Role = Option<Epoch>;
 
 struct Costs {
     quota: QuotaBucket,
+    /// The same quota, charged only for recorded responses. So no other load keeps a client from learning an outcome.
+    replay_quota: QuotaBucket,
     /// The role in which the last request ran, how many have, and when that one did.
     answers: Option<(Role, u32, Instant)>,
     short_cost: Duration,
     long_cost: Duration,
+    pass_cost: Duration,
     long_fraction: f32,
     inline_paused_until: Option<Instant>,
 }
@@ -59,9 +70,11 @@ impl Default for Account {
         static ACCOUNT_COUNT: AtomicU64 = AtomicU64::new(0);
         let costs = Costs {
             quota: QuotaBucket::default(),
+            replay_quota: QuotaBucket::default(),
             answers: None,
             short_cost: Duration::ZERO,
             long_cost: TIME_SLICE / 10,
+            pass_cost: INITIAL_PASS_COST,
             long_fraction: 0.0,
             inline_paused_until: None,
         };
@@ -101,6 +114,23 @@ impl Account {
         let mut costs = self.costs.lock();
         costs.quota.set_quota(quota);
         costs.quota.check_delay()
+    }
+
+    /// Fails if recorded responses alone have used up `quota`.
+    pub fn check_replay_quota(&self, quota: Option<CpuQuota>) -> Result<(), Refusal> {
+        let mut costs = self.costs.lock();
+        costs.replay_quota.set_quota(quota);
+        costs.replay_quota.check_delay()
+    }
+
+    /// Charges a recorded response of `byte_count` bytes, and returns its CPU time.
+    pub fn record_replay(&self, byte_count: usize) -> Duration {
+        let cpu_time =
+            WRITE_OVERHEAD + Duration::from_micros(byte_count as u64 / REPLAYED_BYTES_PER_US);
+        let mut costs = self.costs.lock();
+        costs.quota.charge_cpu_time(cpu_time);
+        costs.replay_quota.charge_cpu_time(cpu_time);
+        cpu_time
     }
 
     /// Returns how long the tenant had to wait before this charge.
@@ -145,6 +175,21 @@ impl Account {
         }
     }
 
+    pub fn create_pass_demand(&self, is_urgent: bool) -> Demand {
+        Demand {
+            cost: self.costs.lock().pass_cost,
+            is_urgent,
+            ..self.create_demand(1)
+        }
+    }
+
+    /// Records a pass of run-ahead that took `cpu_time`, and whose store reads will take `read_cost`.
+    pub fn record_pass(&self, cpu_time: Duration, read_cost: Duration) {
+        let costs = &mut *self.costs.lock();
+        costs.quota.charge_cpu_time(cpu_time);
+        update_mean_cost(&mut costs.pass_cost, cpu_time + read_cost);
+    }
+
     /// Returns whether most recent runs were long.
     pub fn expects_long_run(&self) -> bool {
         self.costs.lock().long_fraction > 0.5
@@ -175,7 +220,7 @@ impl Account {
         } else {
             &mut costs.short_cost
         };
-        *mean = mean.mul_f32(1.0 - SAMPLE_WEIGHT) + cpu_time.min(TIME_SLICE).mul_f32(SAMPLE_WEIGHT);
+        update_mean_cost(mean, cpu_time);
     }
 }
 

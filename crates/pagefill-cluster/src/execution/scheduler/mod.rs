@@ -1,9 +1,11 @@
 //! Shares a server's CPU, threads and request memory among its tenants. See `journal/scheduler.md`.
 //!
-//! Every resource is a `FairQueue`, and all are under one lock. The two kinds of CPU time also refuse
+//! Every resource is a `FairQueue`, and all are under one lock. The three kinds of CPU time also refuse
 //! requests by their delay. A wait for the store or for a write lock holds neither.
 
 pub(crate) mod account;
+mod lateness;
+pub(crate) mod passes;
 pub(crate) mod quota;
 pub(crate) mod time_slicer;
 
@@ -27,14 +29,17 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::error::{ErrorKind, RequestError};
+use crate::{
+    error::{ErrorKind, RequestError},
+    execution::scheduler::lateness::Lateness,
+    process::speed_probe::read_cpu_time,
+};
 
 /// The cost that one turn admits for each worker thread: of one tenant, and of all.
 const TENANT_TURN_US: u64 = 150;
 const SERVER_TURN_US: u64 = 2000;
-/// A turn admits its cost once more for each such delay of the runtime's tasks. Otherwise requests
-/// would get less of the CPU the more other work a pass has.
-const TURN_GROWTH_DELAY: Duration = Duration::from_millis(32);
+/// Run-ahead keeps this many connections of a tenant.
+const TENANT_PASS_COUNT: u64 = 3;
 const UNITS_PER_CORE: u64 = 32;
 /// No request has arrived for this long, so the runtime has no backlog.
 const IDLE_GAP: Duration = Duration::from_micros(500);
@@ -57,6 +62,8 @@ pub(crate) enum Resource {
     Turn,
     /// The right to run long SQL for one time slice.
     Core,
+    /// The right to run a pass of run-ahead, and to start the store reads that it finds.
+    Pass,
     /// Requests in progress. A large one takes several units, which bounds their memory.
     Request,
     /// Those of them that have missed a page.
@@ -71,9 +78,10 @@ pub(crate) enum Resource {
 }
 
 impl Resource {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Turn,
         Self::Core,
+        Self::Pass,
         Self::Request,
         Self::ColdRequest,
         Self::Thread,
@@ -87,6 +95,7 @@ impl Resource {
         match self {
             Self::Turn => "runtime",
             Self::Core => "cores",
+            Self::Pass => "run_ahead",
             Self::Request => "requests",
             Self::ColdRequest => "cold_requests",
             Self::Thread => "threads",
@@ -102,6 +111,10 @@ impl Resource {
             Self::Core => (
                 UNITS_PER_CORE * core_count,
                 UNITS_PER_CORE * (core_count + core_count.div_ceil(8)),
+            ),
+            Self::Pass => (
+                UNITS_PER_CORE * TENANT_PASS_COUNT,
+                UNITS_PER_CORE * core_count,
             ),
             Self::Request => (1024, 8192),
             Self::ColdRequest => (768, 6144),
@@ -165,7 +178,12 @@ impl Refusal {
             RefusalCause::Queue(resource) => (
                 resource.get_name(),
                 format!(
-                    "requests wait {delay:.0?} for the CPU {}",
+                    "{} wait {delay:.0?} for the CPU {}",
+                    if resource == Resource::Pass {
+                        "requests for missing pages"
+                    } else {
+                        "requests"
+                    },
                     describe_scope(scope)
                 ),
             ),
@@ -217,6 +235,8 @@ struct Waiter {
 
 struct Lane {
     queue: FairQueue<Waiter>,
+    /// That of `queue` on a punctual runtime.
+    capacity: Capacity,
     delay_control: DelayControl,
     /// Counts the calls of `release_all_units`.
     generation: u64,
@@ -227,29 +247,17 @@ struct Lane {
     last_arrival: Instant,
     /// The longest wait that has ended since the last sample of the CPU pressure.
     longest_delay: Duration,
-    /// The wait of a ready task at that sample.
-    task_delay: Duration,
+    /// That of the runtime at that sample.
+    lateness: Lateness,
 }
 
 impl Lane {
-    /// Returns `demand` with the units that it takes. A granted core is idle until its holder's task
-    /// runs, so on a late runtime a short run takes only the part of it that it will use.
-    fn scale_demand(&self, resource: Resource, demand: Demand) -> Demand {
-        let (unit_count, period) = match resource {
-            Resource::Turn => (demand.unit_count, TURN_GROWTH_DELAY),
-            Resource::Core => (UNITS_PER_CORE * demand.unit_count, demand.cost),
-            _ => return demand,
-        };
-        let divisor = 1 + self.task_delay.as_micros() / period.as_micros().max(1);
-        Demand {
-            unit_count: unit_count.div_ceil(divisor as u64),
-            ..demand
-        }
-    }
-
-    fn release_all_units(&mut self) {
+    fn release_all_units(&mut self, resource: Resource) {
         (self.generation, self.old_unit_count) = (self.generation + 1, 0);
-        self.queue.release_all_units();
+        self.queue.release_all_units(match resource {
+            Resource::Turn => self.lateness.scale_turn_capacity(self.capacity),
+            _ => self.capacity,
+        });
     }
 
     fn create_refusal(&self, resource: Resource, tenant: TenantId, delay: Duration) -> Refusal {
@@ -271,6 +279,7 @@ pub(crate) struct Scheduler {
     lanes: Mutex<Lanes>,
     /// Whether each lane has enough waiters to refuse a request. Reading it takes no lock.
     long_queues: [AtomicBool; Resource::ALL.len()],
+    worker_count: u32,
     turn_awaited: Notify,
     core_awaited: Notify,
     idle_period_ended: Notify,
@@ -291,25 +300,29 @@ impl Scheduler {
                     let control = DelayControl::new(worker_count, 512 * worker_count.min(2));
                     (worker_count, control.with_max_short_delay(MAX_TURN_DELAY))
                 }
+                Resource::Pass => (worker_count, DelayControl::new(worker_count, 0)),
                 _ => (
                     core_count,
                     DelayControl::new(core_count, 3 * core_count.min(16)),
                 ),
             };
+            let capacity = resource.get_capacity(core_count as u64);
             Lane {
-                queue: FairQueue::new(resource.get_capacity(core_count as u64)),
+                queue: FairQueue::new(capacity),
+                capacity,
                 delay_control,
                 generation: 0,
                 period: 0,
                 old_unit_count: 0,
                 last_arrival: Instant::now(),
                 longest_delay: Duration::ZERO,
-                task_delay: Duration::ZERO,
+                lateness: Lateness::default(),
             }
         };
         Arc::new(Self {
             lanes: Resource::ALL.map(create_lane).into(),
             long_queues: Default::default(),
+            worker_count: worker_count as u32,
             turn_awaited: Notify::new(),
             core_awaited: Notify::new(),
             idle_period_ended: Notify::new(),
@@ -355,7 +368,7 @@ impl Scheduler {
         demand: Demand,
     ) -> Result<Permit, LimitScope> {
         let lane = &mut self.lanes.lock()[resource as usize];
-        let demand = lane.scale_demand(resource, demand);
+        let demand = lane.lateness.scale_demand(resource, demand);
         lane.queue.try_acquire(demand.tenant, demand.unit_count)?;
         Ok(self.create_permit(lane, resource, demand))
     }
@@ -383,20 +396,20 @@ impl Scheduler {
         let queued_at = Instant::now();
         let receiver = {
             let lane = &mut self.lanes.lock()[resource as usize];
-            let demand = lane.scale_demand(resource, demand);
+            let scaled_demand = lane.lateness.scale_demand(resource, demand);
             let gap = queued_at - std::mem::replace(&mut lane.last_arrival, queued_at);
             if resource == Resource::Turn && gap >= PRESSURE_SAMPLE_PERIOD {
                 self.idle_period_ended.notify_one();
             }
             if resource == Resource::Turn && gap > IDLE_GAP && lane.queue.count_waiters() == 0 {
-                lane.release_all_units();
+                lane.release_all_units(resource);
             }
             if lane
                 .queue
-                .try_acquire(demand.tenant, demand.unit_count)
+                .try_acquire(demand.tenant, scaled_demand.unit_count)
                 .is_ok()
             {
-                return Ok(self.create_permit(lane, resource, demand));
+                return Ok(self.create_permit(lane, resource, scaled_demand));
             }
             let (sender, receiver) = oneshot::channel();
             lane.queue.push_waiter(
@@ -445,10 +458,13 @@ impl Scheduler {
                     Err(lane.create_refusal(resource, demand.tenant, delay)),
                 ));
             } else {
+                // The runtime's delay has changed during the wait.
+                let scaled_demand = lane.lateness.scale_demand(resource, demand);
+                (lane.queue).resize_grant(demand, scaled_demand.unit_count);
                 lane.delay_control.record_grant(demand.cost, delay, now);
                 answers.push((
                     waiter.sender,
-                    Ok(self.create_permit(lane, resource, demand)),
+                    Ok(self.create_permit(lane, resource, scaled_demand)),
                 ));
             }
         }
@@ -469,7 +485,7 @@ impl Scheduler {
 
     fn revoke_permits(self: &Arc<Self>, resource: Resource) {
         let mut lanes = self.lanes.lock();
-        lanes[resource as usize].release_all_units();
+        lanes[resource as usize].release_all_units(resource);
         self.grant_waiters(lanes, resource);
     }
 
@@ -478,9 +494,7 @@ impl Scheduler {
         loop {
             self.turn_awaited.notified().await;
             while self.has_waiters(Resource::Turn) {
-                // The runtime polls its sockets before it resumes this task, but may resume it first.
-                yield_now().await;
-                wait_for_ready_tasks().await;
+                wait_for_next_turn().await;
                 self.revoke_permits(Resource::Turn);
             }
         }
@@ -489,18 +503,24 @@ impl Scheduler {
     /// Samples how late a timer is, and how long requests wait for a turn or a core.
     pub async fn run_pressure_sampling(&self, pressure: &CpuPressure) {
         loop {
-            let due_at = Instant::now() + PRESSURE_SAMPLE_INTERVAL + TIMER_GRANULARITY;
+            let (started_at, initial_cpu_time) = (Instant::now(), read_cpu_time());
+            let due_at = started_at + PRESSURE_SAMPLE_INTERVAL + TIMER_GRANULARITY;
             sleep(PRESSURE_SAMPLE_INTERVAL).await;
             // A timer's task may run before those that were ready earlier.
             wait_for_ready_tasks().await;
             pressure.record_delay(due_at.elapsed());
+            let cpu_share = (read_cpu_time().saturating_sub(initial_cpu_time))
+                .div_duration_f64(started_at.elapsed() * self.worker_count);
+            let task_delay = pressure.get_delay();
+            let lateness = Lateness {
+                task_delay,
+                cpu_time: task_delay.mul_f64(cpu_share.min(1.0)),
+            };
             let (queue_delay, last_arrival) = {
                 let mut lanes = self.lanes.lock();
-                let [turn_delay, core_delay] = [Resource::Turn, Resource::Core].map(|resource| {
-                    let lane = &mut lanes[resource as usize];
-                    lane.task_delay = pressure.get_delay();
-                    std::mem::take(&mut lane.longest_delay)
-                });
+                let [turn_delay, core_delay] = [Resource::Turn, Resource::Core]
+                    .map(|resource| std::mem::take(&mut lanes[resource as usize].longest_delay));
+                (lanes.iter_mut()).for_each(|lane| lane.lateness = lateness);
                 let last_arrival = lanes[Resource::Turn as usize].last_arrival;
                 (turn_delay.max(core_delay), last_arrival)
             };
@@ -527,6 +547,13 @@ impl Scheduler {
             }
         }
     }
+}
+
+/// Lets the runtime poll its sockets, and run the tasks that are ready.
+async fn wait_for_next_turn() {
+    // The runtime polls its sockets before it resumes this task, but may resume it first.
+    yield_now().await;
+    wait_for_ready_tasks().await;
 }
 
 /// Moves the task to the end of its worker's run queue.
@@ -594,32 +621,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn late_runtime_grants_more_turns_and_more_cores_for_short_runs() {
-        for (resource, cost_us, expected_counts) in [
-            (Resource::Turn, 100, [20, 40]),
-            (Resource::Core, 1000, [2, 64]),
-            (Resource::Core, 50_000, [2, 2]),
-        ] {
-            let counts = [0, 40].map(|delay_ms| {
-                let scheduler = Scheduler::new(1, 1);
-                scheduler.lanes.lock()[resource as usize].task_delay =
-                    Duration::from_millis(delay_ms);
-                let acquire = |tenant| {
-                    let unit_count = if resource == Resource::Turn {
-                        cost_us
-                    } else {
-                        1
-                    };
-                    let demand = Demand {
-                        unit_count,
-                        ..create_demand(tenant, cost_us)
-                    };
-                    scheduler.try_acquire(resource, demand).ok()
-                };
-                Vec::from_iter((0..).map_while(acquire)).len()
-            });
-            assert_eq!(counts, expected_counts, "{resource:?}, {cost_us} µs");
-        }
+    async fn waiter_takes_the_units_of_the_lateness_at_its_grant() {
+        let scheduler = Scheduler::new(1, 1);
+        let acquire = |tenant| {
+            let demand = Demand {
+                is_urgent: true,
+                ..create_demand(tenant, 1)
+            };
+            Box::pin(scheduler.wait_for_permit(Resource::Pass, demand))
+        };
+        let first_permit = acquire(0).await;
+        let mut waits = Vec::from_iter((1..10).map(acquire));
+        assert!(waits.iter_mut().all(|wait| wait.now_or_never().is_none()));
+        scheduler.lanes.lock()[Resource::Pass as usize]
+            .lateness
+            .task_delay = Duration::from_millis(6);
+        drop(first_permit);
+        assert_eq!(
+            Vec::from_iter(waits.iter_mut().filter_map(FutureExt::now_or_never)).len(),
+            4
+        );
     }
 
     #[tokio::test(start_paused = true)]
