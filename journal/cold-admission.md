@@ -13,8 +13,8 @@
 | Request | Longest wait |
 |---|---|
 | One of a tenant's first four on this server | Half of its remaining time |
-| Another, in a queue that is under 2 s old | 1 s, or a quarter of that time |
-| Another, in an older queue | 150 ms, or a quarter of that time |
+| Another, in a queue that is under 5 s old | 1 s, or a quarter of that time |
+| Another, in an older queue | 250 ms, or a quarter of that time |
 | A prediction, or a prefetch beside another wait | 100 ms; it is then skipped |
 
 **Turns shrink on a late runtime.** A request's estimate omits its vote, its commit and any run over 300 µs, and was 30 times too low for a mixed load. Turns also grew with the runtime's delay, so that they never filled, and requests spent seconds in `gate_ms`. Beyond a delay of 8 ms, estimates now grow with its cube.

@@ -23,6 +23,8 @@ const WRITE_OVERHEAD: Duration = Duration::from_micros(100);
 const INITIAL_PASS_COST: Duration = Duration::from_millis(3);
 /// The CPU time to load, decompress and send this many bytes of a recorded response is a microsecond.
 const REPLAYED_BYTES_PER_US: u64 = 500;
+/// The estimate of a turn omits votes, commits and long runs, and so is this much lower than that of a miss.
+const MISS_COST_DIVISOR: u32 = 10;
 /// The weight of the newest run in each mean.
 const SAMPLE_WEIGHT: f32 = 0.25;
 /// A call that no hook can interrupt has blocked a worker thread. It may do so for 1 part in this many.
@@ -56,6 +58,8 @@ struct Costs {
     short_cost: Duration,
     long_cost: Duration,
     pass_cost: Duration,
+    /// The mean cost of all of a request's passes.
+    miss_cost: Duration,
     long_fraction: f32,
     inline_paused_until: Option<Instant>,
 }
@@ -75,6 +79,7 @@ impl Default for Account {
             short_cost: Duration::ZERO,
             long_cost: TIME_SLICE / 10,
             pass_cost: INITIAL_PASS_COST,
+            miss_cost: Duration::ZERO,
             long_fraction: 0.0,
             inline_paused_until: None,
         };
@@ -106,6 +111,7 @@ impl Account {
     pub fn count_request(&self, role: Role, now: Instant) -> bool {
         let mut costs = self.costs.lock();
         let count = costs.count_answers(role);
+        update_mean_cost(&mut costs.miss_cost, Duration::ZERO);
         costs.answers = Some((role, count.saturating_add(1), now));
         count < FIRST_ANSWER_COUNT
     }
@@ -151,10 +157,12 @@ impl Account {
         }
     }
 
+    /// Its misses take no units of the turn, but they order it behind requests with local pages.
     pub fn create_turn_demand(&self, may_write: bool) -> Demand {
-        let cost = self.costs.lock().short_cost + get_overhead(may_write);
+        let costs = self.costs.lock();
+        let cost = costs.short_cost + get_overhead(may_write);
         Demand {
-            cost,
+            cost: cost + costs.miss_cost / MISS_COST_DIVISOR,
             ..self.create_demand(cost.as_micros() as u64)
         }
     }
@@ -187,7 +195,9 @@ impl Account {
     pub fn record_pass(&self, cpu_time: Duration, read_cost: Duration) {
         let costs = &mut *self.costs.lock();
         costs.quota.charge_cpu_time(cpu_time);
-        update_mean_cost(&mut costs.pass_cost, cpu_time + read_cost);
+        let cost = cpu_time + read_cost;
+        update_mean_cost(&mut costs.pass_cost, cost);
+        costs.miss_cost = (costs.miss_cost + cost.mul_f32(SAMPLE_WEIGHT)).min(TIME_SLICE);
     }
 
     /// Returns whether most recent runs were long.
@@ -227,6 +237,20 @@ impl Account {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn turn_costs_more_only_while_requests_miss_pages() {
+        let account = Account::default();
+        let costs = [6, 0].map(|miss_ms| {
+            for _ in 0..40 {
+                account.count_request(None, Instant::now());
+                account.record_pass(Duration::ZERO, Duration::from_millis(miss_ms));
+            }
+            let demand = account.create_turn_demand(false);
+            (demand.unit_count, (demand.cost.as_micros() + 5) / 10 * 10)
+        });
+        assert_eq!(costs, [(30, 630), (30, 30)]);
+    }
 
     #[test]
     fn occasional_long_run_does_not_end_inline_runs() {

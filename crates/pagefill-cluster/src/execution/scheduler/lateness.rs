@@ -9,6 +9,8 @@ use pagefill_runtime::{Capacity, Demand};
 
 use crate::execution::scheduler::{Resource, SERVER_TURN_US, UNITS_PER_CORE};
 
+/// No request has arrived for this long, so a punctual runtime has no backlog.
+const IDLE_GAP: Duration = Duration::from_micros(500);
 /// Beyond this delay, the estimated costs of requests grow with its cube. Short turns leave no worker idle.
 const TARGET_TASK_DELAY: Duration = Duration::from_millis(8);
 /// For each such CPU time of a worker's delay, a turn admits one more request, whatever its estimate.
@@ -35,6 +37,15 @@ fn divide_units(unit_count: u64, delay: Duration, period: Duration) -> u64 {
 }
 
 impl Lateness {
+    /// Returns the time without an arrival after which a turn has ended. A late runtime spaces
+    /// arrivals by its backlog, so a gap shorter than its delay shows no idleness.
+    pub fn get_idle_gap(self) -> Duration {
+        match self.task_delay > TARGET_TASK_DELAY {
+            true => self.task_delay,
+            false => IDLE_GAP,
+        }
+    }
+
     /// Returns the capacity of the next turn. A turn that other processes prolong would otherwise
     /// limit a busy tenant's rate, although the workers are idle.
     pub fn scale_turn_capacity(self, capacity: Capacity) -> Capacity {

@@ -41,8 +41,6 @@ const SERVER_TURN_US: u64 = 2000;
 /// Run-ahead keeps this many connections of a tenant.
 const TENANT_PASS_COUNT: u64 = 3;
 const UNITS_PER_CORE: u64 = 32;
-/// No request has arrived for this long, so the runtime has no backlog.
-const IDLE_GAP: Duration = Duration::from_micros(500);
 /// Once requests wait this long for a turn, however few they are, the server refuses new ones.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(750);
 /// A statement that is stuck in a function or in the disk loses its core after one or two such periods.
@@ -401,7 +399,10 @@ impl Scheduler {
             if resource == Resource::Turn && gap >= PRESSURE_SAMPLE_PERIOD {
                 self.idle_period_ended.notify_one();
             }
-            if resource == Resource::Turn && gap > IDLE_GAP && lane.queue.count_waiters() == 0 {
+            if resource == Resource::Turn
+                && gap > lane.lateness.get_idle_gap()
+                && lane.queue.count_waiters() == 0
+            {
                 lane.release_all_units(resource);
             }
             if lane
@@ -641,6 +642,23 @@ mod tests {
             Vec::from_iter(waits.iter_mut().filter_map(FutureExt::now_or_never)).len(),
             4
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spaced_arrivals_wait_for_a_turn_only_on_a_late_runtime() {
+        for (delay_ms, expected_count) in [(0, 100), (50, 1)] {
+            let scheduler = Scheduler::new(1, 1);
+            scheduler.lanes.lock()[Resource::Turn as usize]
+                .lateness
+                .task_delay = Duration::from_millis(delay_ms);
+            let mut grant_count = 0;
+            for tenant in 0..100 {
+                sleep(Duration::from_millis(1)).await;
+                let wait = scheduler.wait_for_permit(Resource::Turn, create_demand(tenant, 100));
+                grant_count += usize::from(wait.now_or_never().is_some());
+            }
+            assert_eq!(grant_count, expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -35,10 +35,10 @@ const PERMIT_DELAY_FACTOR: u32 = 4;
 /// A younger queue has no measured service rate, and refuses nothing.
 const MIN_QUEUE_AGE: Duration = Duration::from_millis(100);
 /// A younger queue is a burst, as after a failover, and may delay a pass by `MAX_BURST_DELAY`.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
+const MAX_BURST_DURATION: Duration = Duration::from_secs(5);
 const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
 /// The delay that an older queue may have.
-const TARGET_DELAY: Duration = Duration::from_millis(150);
+const TARGET_DELAY: Duration = Duration::from_millis(250);
 /// An optional pass counts as that of a request with this timeout. It is dropped before any request is refused.
 const OPTIONAL_PASS_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -177,7 +177,7 @@ mod tests {
                 "{tenant_count}"
             );
             assert!(
-                get_longest_delay(&delays[2000..]) < 2 * TARGET_DELAY,
+                get_longest_delay(&delays[3500..]) < 2 * TARGET_DELAY,
                 "{tenant_count}"
             );
         }
