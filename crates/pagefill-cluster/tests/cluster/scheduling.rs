@@ -196,9 +196,12 @@ async fn responses_of_a_group_commit_are_spread_over_turns() {
     assert_row_count(&nodes[0], &tenant, 64).await;
 }
 
+/// Each refusal takes 8 ms, so a tenant that is barely over its quota would not stay over it.
 async fn send_reads_until_refusal(nodes: &[Arc<Node>], tenant: &TenantName) -> RequestError {
     for node in nodes.iter().cycle().take(100) {
-        if let Err(error) = execute_sql(node, tenant, &LONG_READ.replace("50000", "5000")).await {
+        if let Err(error) = execute_sql(node, tenant, &LONG_READ.replace("50000", "5000")).await
+            && error.retry_after > Some(Duration::from_millis(200))
+        {
             return error;
         }
     }
