@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the milliseconds of a first answer go](first-answer-timelines.md)
 - [Who gets the CPU in the first 200 ms](first-answer-cpu.md)
 - [When a standby takes over](takeover-timeout.md)
+- [The round trips of a takeover](takeover-round-trips.md)
 - [Leaf sketches](leaf-sketches.md)
 - [Choosing a standby's pages by measured benefit](standby-selection.md)
 - [Running ahead across requests](statement-prediction.md)

@@ -29,6 +29,8 @@ pub(crate) struct Reachability {
     failure_times: Option<Range<Instant>>,
     /// When a read or a listing last succeeded.
     read_at: Instant,
+    /// When a write last succeeded, unless one has failed since.
+    written_at: Option<Instant>,
     is_throttled: bool,
     /// When the first GET since the last successful one was requested.
     get_requested_at: Option<Instant>,
@@ -42,6 +44,7 @@ impl Reachability {
             answered_at: Instant::now(),
             failure_times: None,
             read_at: Instant::now(),
+            written_at: None,
             is_throttled: false,
             get_requested_at: None,
             write_failure_starts: ExpiringMap::new(WRITE_FAILURE_LIFETIME),
@@ -69,6 +72,7 @@ impl Reachability {
             }
             Operation::Put | Operation::ConditionalPut => {
                 self.write_failure_starts.remove(flow_id);
+                self.written_at = Some(Instant::now());
             }
             Operation::Delete | Operation::BulkDelete => {}
         }
@@ -77,6 +81,7 @@ impl Reachability {
     /// Records an attempt that ended in an error of any kind. One that is only late is not passed here.
     pub fn record_failed_attempt(&mut self, operation: Operation, flow_id: u64) {
         if operation.is_put() {
+            self.written_at = None;
             let start = self.write_failure_starts.remove(flow_id);
             (self.write_failure_starts).insert(flow_id, start.unwrap_or_else(Instant::now));
         }
@@ -112,6 +117,16 @@ impl Store {
                 .is_some_and(|start| start.elapsed() >= SILENCE_TIMEOUT)
             || (reachability.failure_times.as_ref())
                 .is_some_and(|times| times.end - times.start >= FAILURE_TIMEOUT)
+    }
+
+    /// Returns whether a write has succeeded less than `age` ago, and none has failed since.
+    pub fn has_written_within(&self, age: Duration) -> bool {
+        (self.client.reachability.lock().written_at).is_some_and(|time| time.elapsed() < age)
+    }
+
+    /// Returns the time within which nearly all small reads have been answered lately.
+    pub fn get_late_read_threshold(&self) -> Duration {
+        self.client.hedging.lock().get_late_threshold(false)
     }
 
     /// Returns whether GETs have been requested for seconds, and none has succeeded.

@@ -176,7 +176,7 @@ impl World {
         }
         if counts.disturbances < limits.disturbances {
             (server.open_calls.values()).for_each(|receiver| add(FailCall(receiver.0)));
-            if server.is_active {
+            if server.is_active || status.is_sealing {
                 add(Flush);
             }
             if status.epoch < self.bucket.get_log().head.position.epoch {

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use derive_new::new;
 use futures::future::join_all;
-use pagefill_format::{Durability, Ownership, TenantName};
+use pagefill_format::{Durability, NodeIdentity, Ownership, TenantName};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -12,7 +12,7 @@ use crate::{
     membership::registry::Registry,
     options::Mechanism,
     peers::Peers,
-    placement::{GroupPeers, choose_group},
+    placement::{GroupPeers, Liveness, choose_group, domains::is_same_rack},
     process::Process,
 };
 
@@ -40,10 +40,25 @@ impl GroupSelector {
         tenant_bytes: u64,
         kept: &GroupPeers,
     ) -> GroupPeers {
+        self.choose_group_outside_rack(tenant, tenant_bytes, kept, None)
+    }
+
+    /// Like `choose_group`, but every server in the rack of `lost_server` counts as suspected. This
+    /// server has pinged only a few of them since the loss.
+    pub fn choose_group_outside_rack(
+        &self,
+        tenant: &TenantName,
+        tenant_bytes: u64,
+        kept: &GroupPeers,
+        lost_server: Option<&NodeIdentity>,
+    ) -> GroupPeers {
         let members = self.registry.get_members();
         let mut candidates = self.peers.list_candidates(&members);
         let unreported_counts = self.count_unreported_choices(tenant);
         for candidate in &mut candidates {
+            if lost_server.is_some_and(|server| is_same_rack(candidate.identity, server)) {
+                candidate.liveness = candidate.liveness.max(Liveness::Suspect);
+            }
             if let Some(count) = unreported_counts.get(&candidate.identity.incarnation)
                 && let Some(load) = &mut candidate.load
             {

@@ -337,6 +337,7 @@ impl Executor {
         }
         let (mut job, transaction_start) =
             create_owner_job(replica, owner, pipeline, name, lease, arrived_at).await?;
+        let sealed_write = owner.seal_batch.add_write(&job.workload);
         let _transaction = (job.is_interactive())
             .then(|| owner.get_sessions().streams.track_running_transaction());
         self.admission.wait_for_turn(&mut job, arrived_at).await?;
@@ -396,7 +397,7 @@ impl Executor {
         let run = async { (self.run_with_prefetch(job, pipeline).await, Instant::now()) };
         let (confirmation, (outcome, executed_at)) = tokio::join!(biased; confirm_early, run);
         let has_lease_ended = lease.is_some_and(|lease| !lease.is_valid());
-        drop((writer_guard, forwarded_write));
+        drop((writer_guard, forwarded_write, sealed_write));
         let outcome = match outcome {
             Err(_) if owner.stepped_down.is_cancelled() => return Ok(None),
             Err(error) if error.kind == ErrorKind::Unavailable && has_lease_ended => {

@@ -121,6 +121,8 @@ impl OwnerLookups {
             let has_request = workload
                 .as_ref()
                 .is_some_and(|workload| workload.intent != Intent::ReadOnly);
+            let _write_lookup = (workload.as_ref().filter(|_| has_request))
+                .and_then(|workload| replica.write_lookups.add_lookup(workload));
             let create_lookup = || {
                 let (owner_lookups, replica) = (self.clone(), replica.clone());
                 async move {

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, future::pending, pin::pin, sync::Arc, time::Dur
 use derive_new::new;
 use futures::future::maybe_done;
 use pagefill_format::{Epoch, NodeIdentity, Seal, Successor, TenantName};
-use pagefill_protocol::SealMode;
+use pagefill_protocol::{Event, SealMode};
 use pagefill_storage::StorageError;
 use pagefill_store::Priority;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::{
     message::{Reply, route::Route, status::Failover},
     options::Mechanism,
     peers::Peers,
-    placement::{GroupPeers, Load},
+    placement::{GroupPeers, Load, domains::is_same_rack},
     process::Process,
     replication::{Replication, group::Takeover, replica::Replica},
     routing::{Router, routes::RouteTable},
@@ -36,6 +36,14 @@ const MISSING_TAIL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const SEAL_TIMEOUT: Duration = Duration::from_secs(12);
 /// While a takeover waits for the store, it checks this often whether the owner has returned.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Once the other peer's promise is this late, a takeover reads the end of the log too.
+const LATE_PROMISE_THRESHOLD: Duration = Duration::from_millis(25);
+/// A rack counts as lost once two of its servers have left a ping unanswered for this long.
+const MIN_RACK_SILENCE: Duration = Duration::from_millis(20);
+/// Servers whose pings have failed for longer than this say nothing about a new failure in their rack.
+const RACK_LOSS_PERIOD: Duration = Duration::from_secs(10);
+/// Once an owner is known to be lost, any write of this age shows that the store will take the seal.
+const MAX_WRITE_EVIDENCE_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TakeoverCause {
@@ -46,6 +54,19 @@ pub(crate) enum TakeoverCause {
 }
 
 impl Replica {
+    /// Sends the seal of a candidate without the other peer's promise, if that is late and the end
+    /// of the log is found first. A seal that is to carry a write waits for the machine's timeout.
+    async fn seal_without_promise(self: &Arc<Self>, is_replicated: bool) {
+        sleep(LATE_PROMISE_THRESHOLD).await;
+        let is_inactive = || self.get_owner().is_none();
+        if is_inactive() {
+            self.verify_log_end().await;
+            if is_replicated || self.write_lookups.is_empty() {
+                self.driver.handle_event_if(Event::Flush, is_inactive);
+            }
+        }
+    }
+
     fn report_seal_timeout(&self) -> RequestError {
         let cause = (self.last_store_error.lock().clone())
             .unwrap_or_else(|| "the object store has not answered".to_owned());
@@ -129,6 +150,30 @@ impl Takeovers {
         }
     }
 
+    /// Returns whether `owner` and another server of its rack have both stopped answering just now.
+    fn is_rack_lost(&self, owner: &NodeIdentity) -> bool {
+        let is_lost = |server: &NodeIdentity| match self.peers.get_unresponsive_duration(server) {
+            Duration::MAX => self.peers.get_failure_duration(server) < RACK_LOSS_PERIOD,
+            duration => duration >= MIN_RACK_SILENCE,
+        };
+        is_lost(owner)
+            && (self.registry.get_members().iter()).any(|member| {
+                member.id != owner.id && is_same_rack(member, owner) && is_lost(member)
+            })
+    }
+
+    /// Returns whether the seal of a takeover from `owner` need not wait for `prepare_seal`.
+    ///
+    /// That wait protects a replicated group whose owner has only stalled during a store outage.
+    fn may_skip_preparation(&self, owner: &NodeIdentity) -> bool {
+        self.process.has_store_access()
+            && self
+                .process
+                .store
+                .has_written_within(MAX_WRITE_EVIDENCE_AGE)
+            && self.is_rack_lost(owner)
+    }
+
     /// `started_at` is when this server was asked for an owner.
     fn begin_takeover(
         self: &Arc<Self>,
@@ -152,11 +197,11 @@ impl Takeovers {
                 .last()
                 .cloned(),
         };
+        let (tenant, size) = (&replica.tenant, replica.get_size());
+        let lost_server = route.get_owner().filter(|owner| self.is_rack_lost(owner));
         let mut peers = match self.process.options.is_disabled(Mechanism::Standby) {
             true => GroupPeers::default(),
-            false => self
-                .selector
-                .choose_group(&replica.tenant, replica.get_size(), &kept),
+            false => (self.selector).choose_group_outside_rack(tenant, size, &kept, lost_server),
         };
         // With two unresponsive peers the new group could not commit, and would need a revocation too.
         let is_unresponsive =
@@ -166,9 +211,14 @@ impl Takeovers {
         }
         let durability = replica.log.lock_head().state.durability;
         let ownership = self.selector.create_ownership(peers, durability);
-        // A replicated group commits in a LAN round trip, so its seal travels while the pages do.
+        // With the other peer's promise, writes run before the seal, which needs no read of the log's end.
+        let (has_write, is_replicated) =
+            (!replica.write_lookups.is_empty(), ownership.is_replicated);
+        // A record after the head may have been lost from the bucket, which only that read detects.
+        let may_lack_record = replica.log.lock_head().get_proven_end().is_some();
         let mode = match cause {
-            TakeoverCause::Demand { has_request: true } if !ownership.is_replicated => {
+            _ if may_lack_record => SealMode::Immediate,
+            TakeoverCause::Demand { .. } if has_write || !replica.has_verified_log_end() => {
                 SealMode::WithCommit
             }
             _ => SealMode::Immediate,
@@ -180,6 +230,7 @@ impl Takeovers {
         let previous_id = previous_owner.map(|owner| owner.id.clone());
         let (takeovers, weak_replica) = (Arc::downgrade(self), Arc::downgrade(replica));
         let epoch = route.position.epoch.next();
+        let decision_time = started_at.elapsed();
         let takeover = Takeover {
             previous_owner: previous_owner.cloned(),
             record_win: Box::new(move || {
@@ -187,16 +238,30 @@ impl Takeovers {
                 {
                     replica.clone().spawn(async move {
                         let wait = measure_wait(&replica, started_at).await;
-                        takeovers.record_takeover(&replica.tenant, epoch, previous_id, cause, wait);
+                        takeovers.record_takeover(
+                            &replica.tenant,
+                            epoch,
+                            previous_id,
+                            cause,
+                            decision_time,
+                            wait,
+                        );
                     });
                 }
             }),
         };
-        drop(
-            replica
-                .driver
-                .begin_seal(route.position.epoch, seal, mode, Some(takeover), || true),
-        );
+        let seal_end =
+            (replica.driver).begin_seal(route.position.epoch, seal, mode, Some(takeover), || true);
+        if mode == SealMode::WithCommit {
+            let candidate = replica.clone();
+            replica.spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = seal_end => {}
+                    () = candidate.seal_without_promise(is_replicated) => {}
+                }
+            });
+        }
     }
 
     /// Makes the store requests that precede the seal of a takeover from `route`.
@@ -264,6 +329,12 @@ impl Takeovers {
         if !is_due || is_yielding() || is_declining() {
             return Ok(false);
         }
+        if route
+            .get_owner()
+            .is_some_and(|owner| self.may_skip_preparation(owner))
+        {
+            return Ok(true);
+        }
         let wait_for_owner = async {
             loop {
                 sleep(OWNER_CHECK_INTERVAL).await;
@@ -323,10 +394,12 @@ impl Takeovers {
         epoch: Epoch,
         previous_owner: Option<String>,
         cause: TakeoverCause,
+        decision_time: Duration,
         (duration, wait_cause): (Duration, &'static str),
     ) {
-        let takeover_ms = duration.as_secs_f64() * 1000.0;
-        tracing::info!(%tenant, %epoch, previous_owner, ?cause, takeover_ms, wait_cause, "now the owner");
+        let [decision_ms, takeover_ms] =
+            [decision_time, duration].map(|time| time.as_secs_f64() * 1000.0);
+        tracing::info!(%tenant, %epoch, previous_owner, ?cause, decision_ms, takeover_ms, wait_cause, "now the owner");
         if let (Some(previous_owner), TakeoverCause::Demand { .. }) = (previous_owner, cause) {
             metrics::histogram!("pagefill_failover_seconds", "cause" => wait_cause)
                 .record(duration);

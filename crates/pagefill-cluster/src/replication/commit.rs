@@ -375,7 +375,12 @@ impl Owner {
     ) {
         let (mut total_bytes, mut total_record_bytes, mut flushed_bytes) = (0, 0, 0);
         loop {
+            self.seal_batch.wait_for_writes().await;
             let Some(batch) = self.commits.lock().batches.pop_front() else {
+                if self.seal_batch.take_seal_request() {
+                    let is_candidate = || self.is_candidate() && !self.stepped_down.is_cancelled();
+                    (replica.driver).handle_event_if(Event::Flush, is_candidate);
+                }
                 self.commit_due.notified().await;
                 continue;
             };

@@ -23,7 +23,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     message::{GroupReply, GroupRequest, LogEntry, Payload, route::Route},
-    replication::{Replication, owner::Owner, replica::Replica},
+    replication::{Replication, replica::Replica},
 };
 
 const YIELD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -375,10 +375,10 @@ impl GroupDriver {
             }
             // A successor's seal that waits for a commit is this read's only proof.
             let epoch = state.stored.0;
-            let is_candidate = |owner: Arc<Owner>| epoch < owner.first_epoch;
-            if replica.get_owner().is_some_and(is_candidate) && self.may_lack_commit(&state, epoch)
+            if let Some(owner) = (replica.get_owner()).filter(|owner| epoch < owner.first_epoch)
+                && self.may_lack_commit(&state, epoch)
             {
-                self.step(&mut state, Event::Flush, None);
+                owner.request_seal();
             }
             let round = state.generate_id();
             state.readers.push_back((round, sender));

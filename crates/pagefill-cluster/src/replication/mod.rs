@@ -13,6 +13,7 @@ mod probes;
 mod redirects;
 pub(crate) mod replica;
 pub(crate) mod replica_table;
+pub(crate) mod seal_batch;
 mod shipping;
 pub(crate) mod standby_feed;
 mod suspension;

@@ -115,6 +115,7 @@ impl Replication {
             follower_wakeup: Notify::new(),
             maintenance_due: Notify::new(),
             role_changed: Notify::new(),
+            write_lookups: Default::default(),
             last_store_error: Mutex::default(),
             probe_window: u64::from(tail_length_hint).into(),
             probes: create_probes(),

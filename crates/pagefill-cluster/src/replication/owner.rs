@@ -16,7 +16,10 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     error::{ErrorKind, RequestError},
     extensions::Extensions,
-    replication::{Replication, commit::CommitQueue, replica::Replica, standby_feed::StandbyFeed},
+    replication::{
+        Replication, commit::CommitQueue, replica::Replica, seal_batch::SealBatch,
+        standby_feed::StandbyFeed,
+    },
 };
 
 pub(crate) const DURABILITY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -42,6 +45,7 @@ pub(crate) struct Owner {
     pub is_predecessor_fenced: watch::Sender<bool>,
     pub commits: Mutex<CommitQueue>,
     pub commit_due: Notify,
+    pub seal_batch: SealBatch,
     pub notices: watch::Sender<NoticeSender>,
     /// The store's time by which the last timed write lets notices expire.
     pub notice_expiry_ms: std::sync::atomic::AtomicU64,
@@ -65,7 +69,17 @@ impl Replication {
         durable_txid: Txid,
     ) {
         let txid = replica.volume.get_head_txid();
+        let seal_batch = match stored.0 < first_epoch {
+            true => SealBatch::for_lookups(
+                &replica.write_lookups,
+                (first_ownership.as_ref()).is_some_and(|group| group.is_replicated),
+                self.estimate_peer_round_trip(),
+                self.process.store.get_late_read_threshold(),
+            ),
+            false => SealBatch::new(false),
+        };
         let owner = Arc::new(Owner {
+            seal_batch,
             first_epoch,
             first_ownership: first_ownership.map(Arc::new),
             started_at: Instant::now(),
@@ -132,6 +146,17 @@ impl Owner {
         self.get_epoch().max(self.first_epoch)
     }
 
+    /// Returns whether the seal that begins `first_epoch` is undecided.
+    pub fn is_candidate(&self) -> bool {
+        self.get_epoch() < self.first_epoch
+    }
+
+    /// Has a candidate's seal sent after the writes of `seal_batch`, whether or not they commit.
+    pub fn request_seal(&self) {
+        self.seal_batch.request_seal();
+        self.commit_due.notify_one();
+    }
+
     pub fn observe_head(&self, head: &LogHead) {
         let (epoch, txid) = (head.state.position.epoch, head.state.txid);
         self.commits.lock().observe_log_state(&head.state);
@@ -182,7 +207,10 @@ impl Owner {
     ) -> Result<(), SteppedDown> {
         let is_stored = |stored: &(Epoch, Txid)| stored.0 >= self.first_epoch && stored.1 >= txid;
         while !is_stored(&self.stored.borrow()) {
-            replica.driver.handle_event(Event::Flush);
+            match self.is_candidate() {
+                true => self.request_seal(),
+                false => replica.driver.handle_event(Event::Flush),
+            }
             // A commit that was still being encoded needs another flush.
             if let Ok(result) = timeout(
                 10 * POLL_INTERVAL,

@@ -22,6 +22,7 @@ use crate::{
     placement::GroupPeers,
     replication::{
         follower_state::FollowerState, group::GroupDriver, log_ends::LogEnds, owner::Owner,
+        seal_batch::WriteLookups,
     },
 };
 
@@ -41,6 +42,7 @@ pub(crate) struct Replica {
     pub maintenance_due: Notify,
     /// Notified when a seal of this server ends, or it becomes the owner.
     pub role_changed: Notify,
+    pub write_lookups: WriteLookups,
     /// Why the last write to the log failed, if it did.
     pub last_store_error: Mutex<Option<String>>,
     /// How many slots the first round of a probe or a seal covers.

@@ -28,6 +28,8 @@ const MAX_UNMERGED_ENTRY_COUNT: usize = 16;
 const MAX_MERGED_SPACING_MS: u64 = 4;
 /// A takeover that has just read the log does not read it again before its seal.
 const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
+/// For this long after a takeover, commits may be the tenant's first answers, and are sent twice.
+const TAKEOVER_HEDGING_PERIOD: Duration = Duration::from_millis(400);
 const RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(250));
 
 /// The newest version of each page that consecutive transactions wrote.
@@ -172,8 +174,14 @@ impl Replica {
             commit.durable_slot_count = durable_slot_count;
         }
         // A commit waits for the slowest record before it. See `journal/commit-latency.md`.
+        let follows_takeover = self.get_owner().is_some_and(|owner| {
+            owner.predecessor.is_some()
+                && owner.started_at.elapsed() < TAKEOVER_HEDGING_PERIOD
+                && !(owner.first_ownership.as_ref()).is_some_and(|group| group.is_replicated)
+        });
         let priority = match position.slot.get().saturating_sub(durable_slot_count) {
             MIN_EARLIER_COUNT_FOR_HEDGING.. => Priority::Urgent,
+            _ if follows_takeover => Priority::Urgent,
             _ => Priority::Commit,
         };
         let record = match <[Commit; 1]>::try_from(commits) {
@@ -183,14 +191,19 @@ impl Replica {
         self.put_record(position, record, priority).await;
     }
 
+    /// Returns whether `verify_log_end` would send no request.
+    pub fn has_verified_log_end(&self) -> bool {
+        self.log.has_found_end_within(MAX_LOG_END_AGE)
+    }
+
     /// Returns once the head is at the end of the log, and not at the slot of a lost record. A seal
     /// there would discard every later record.
-    async fn verify_log_end(self: &Arc<Self>) {
-        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+    pub async fn verify_log_end(self: &Arc<Self>) {
+        if !self.has_verified_log_end() {
             // A new probe would only start after it.
             self.wait_for_last_probe().await;
         }
-        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+        if !self.has_verified_log_end() {
             self.retry_forever(|| self.log.probe_until_end(|| self.probe_log()))
                 .await;
         }
@@ -198,7 +211,7 @@ impl Replica {
 
     /// Starts the read with which `verify_log_end` would otherwise delay a seal.
     pub fn start_log_end_check(self: &Arc<Self>) {
-        if !self.log.has_found_end_within(MAX_LOG_END_AGE) {
+        if !self.has_verified_log_end() {
             drop(self.probe_log());
         }
     }

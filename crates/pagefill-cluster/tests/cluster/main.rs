@@ -50,6 +50,7 @@ mod slow_open;
 mod standby;
 mod store_bill;
 mod suspicion;
+mod takeover_round_trips;
 mod tenant_list;
 mod upgrade;
 mod usage;

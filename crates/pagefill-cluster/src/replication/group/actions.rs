@@ -86,16 +86,20 @@ impl Replication {
         answer
     }
 
+    pub(in crate::replication) fn estimate_peer_round_trip(&self) -> Duration {
+        let task_delay = self.process.store.get_cpu_pressure().get_delay();
+        self.append_batches.estimate_round_trip(task_delay)
+    }
+
     fn read_clock(&self) -> Now {
         // Read first, so that a pause in between cannot make an expired lease look live.
         let time = self.process.started_at.elapsed();
         let has_bucket_lease = self.process.bucket_lease.is_live();
-        let task_delay = self.process.store.get_cpu_pressure().get_delay();
         Now {
             time,
             has_bucket_lease,
             has_majority_lease: has_bucket_lease && self.process.bucket_lease.has_majority_lease(),
-            peer_round_trip: self.append_batches.estimate_round_trip(task_delay),
+            peer_round_trip: self.estimate_peer_round_trip(),
         }
     }
 
