@@ -25,9 +25,12 @@ use crate::{
 const MIN_READ_AHEAD_BYTES: u64 = 64 << 10;
 const MAX_READ_AHEAD_BYTES: u64 = 2 << 20;
 const MAX_SCAN_COUNT: usize = 8;
-/// The second pass that exceeds its budget fetches only this many pages. If the request needs them
-/// all, the third pass shows whether a download is cheaper.
+/// A pass that ends before its request does fetches only this many pages at first. If the request
+/// needs them all, it is a scan of scattered pages, for which a download may be cheaper.
 const PROBE_PAGE_COUNT: usize = 384;
+const MAX_PROBE_COUNT: u32 = 2;
+/// How many pages such a scan is expected to need.
+const SCATTERED_SCAN_PAGE_COUNT: usize = 16_384;
 
 /// Explains where the time of a request went.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +68,9 @@ pub(crate) struct MissResolver {
     budget: Budget,
     /// Misses in a row that run-ahead did not predict. It is tried again at each power of two.
     unpredicted_count: u32,
-    over_budget_pass_count: u32,
+    probe_count: u32,
+    /// The predicted pages that the latest probe has left out.
+    deferred_pages: Vec<PageNumber>,
     read_ahead_bytes: u64,
     runs: MissRuns,
     scans: Vec<Scan>,
@@ -90,7 +95,8 @@ impl MissResolver {
             workload,
             budget: Budget::INITIAL,
             unpredicted_count: 0,
-            over_budget_pass_count: 0,
+            probe_count: 0,
+            deferred_pages: Vec::new(),
             read_ahead_bytes: 0,
             runs: MissRuns::default(),
             scans: Vec::new(),
@@ -192,6 +198,16 @@ impl MissResolver {
         if self.download.is_on_schedule() {
             return plan;
         }
+        if self.deferred_pages.contains(&page_number) {
+            self.probe_count = MAX_PROBE_COUNT;
+            self.download.add_page_count(SCATTERED_SCAN_PAGE_COUNT);
+            plan.misses = Some(PredictedMisses {
+                tree_pages: std::mem::take(&mut self.deferred_pages),
+                is_over_miss_budget: true,
+                ..PredictedMisses::default()
+            });
+            return plan;
+        }
         let misses = plan.misses.insert(self.find_misses(page_number));
         if let Some(found) = &misses.scan
             && let Some(&root) = found.path.last()
@@ -221,9 +237,12 @@ impl MissResolver {
         } else {
             self.unpredicted_count + 1
         };
-        self.over_budget_pass_count += u32::from(misses.is_over_miss_budget);
-        if misses.is_over_miss_budget && self.over_budget_pass_count == 2 {
-            misses.tree_pages.truncate(PROBE_PAGE_COUNT);
+        if !misses.is_complete()
+            && misses.tree_pages.len() > PROBE_PAGE_COUNT
+            && self.probe_count < MAX_PROBE_COUNT
+        {
+            self.probe_count += 1;
+            self.deferred_pages = misses.tree_pages.split_off(PROBE_PAGE_COUNT);
         }
         misses
     }
@@ -252,7 +271,7 @@ impl MissResolver {
             None => FetchOptions::default(),
         };
         let misses = misses.unwrap_or_default();
-        let workload = self.workload.as_ref().filter(|_| misses.scan.is_none());
+        let workload = self.workload.as_ref();
         let others = self.run_ahead.fetch_round(workload, misses);
         let siblings = (self.volume).fetch_pages(plan.siblings, FetchOptions::default());
         let page = self.volume.fetch_pages(vec![page_number], options);

@@ -109,10 +109,15 @@ impl RegionDownload {
         })
     }
 
+    /// Counts `page_count` scattered pages that the request has fetched or is expected to fetch.
+    pub fn add_page_count(&mut self, page_count: usize) {
+        self.cost.page_count += page_count as u64;
+    }
+
     /// Counts a round trip for `page_number`, and for the `predicted_pages` that are to be fetched with it.
     pub async fn record_miss(&mut self, page_number: PageNumber, predicted_pages: &[PageNumber]) {
         self.cost.round_trip_count += 1;
-        self.cost.page_count += predicted_pages.len() as u64;
+        self.add_page_count(predicted_pages.len());
         let step = predicted_pages.len().div_ceil(MAX_SAMPLE_COUNT / 2).max(1);
         let samples = predicted_pages.iter().step_by(step);
         (self.samples).extend(samples.filter(|page| **page != page_number));

@@ -15,7 +15,7 @@ pub const BYTES_PER_ROUND_TRIP: u64 = 32 << 20;
 const FULL_RATE_ROUND_TRIP_COUNT: u64 = 32;
 pub const SUSTAINED_BYTES_PER_ROUND_TRIP: u64 = BYTES_PER_ROUND_TRIP / 4;
 /// So many scattered pages, fetched together, cost as much as a round trip.
-const PAGES_PER_ROUND_TRIP: u64 = 128;
+const PAGES_PER_ROUND_TRIP: u64 = 384;
 /// No list or join waits this often, or needs this many pages.
 const MIN_ROUND_TRIP_COUNT: u64 = 16;
 const MIN_PAGE_COUNT: u64 = 1000;
