@@ -71,6 +71,8 @@ pub(crate) struct MissResolver {
     probe_count: u32,
     /// The predicted pages that the latest probe has left out.
     deferred_pages: Vec<PageNumber>,
+    /// Whether the download counts `SCATTERED_SCAN_PAGE_COUNT`, which no pass has checked yet.
+    has_unchecked_estimate: bool,
     read_ahead_bytes: u64,
     runs: MissRuns,
     scans: Vec<Scan>,
@@ -97,6 +99,7 @@ impl MissResolver {
             unpredicted_count: 0,
             probe_count: 0,
             deferred_pages: Vec::new(),
+has_unchecked_estimate: false,
             read_ahead_bytes: 0,
             runs: MissRuns::default(),
             scans: Vec::new(),
@@ -195,11 +198,18 @@ impl MissResolver {
             }
             plan.siblings = siblings;
         }
+        let has_unchecked_estimate = std::mem::take(&mut self.has_unchecked_estimate);
         if self.download.is_on_schedule() {
+            // This pass runs beside the download. If it finds all pages, their number decides again.
+            let misses = has_unchecked_estimate.then(|| self.find_misses(page_number));
+            plan.misses = misses.filter(|misses| misses.is_complete() && self.unpredicted_count == 0);
+            if plan.misses.is_some() {
+                self.download = RegionDownload::new(self.volume.clone());
+            }
             return plan;
         }
         if self.deferred_pages.contains(&page_number) {
-            self.probe_count = MAX_PROBE_COUNT;
+            (self.probe_count, self.has_unchecked_estimate) = (MAX_PROBE_COUNT, true);
             self.download.add_page_count(SCATTERED_SCAN_PAGE_COUNT);
             plan.misses = Some(PredictedMisses {
                 tree_pages: std::mem::take(&mut self.deferred_pages),
