@@ -99,7 +99,7 @@ impl MissResolver {
             unpredicted_count: 0,
             probe_count: 0,
             deferred_pages: Vec::new(),
-has_unchecked_estimate: false,
+            has_unchecked_estimate: false,
             read_ahead_bytes: 0,
             runs: MissRuns::default(),
             scans: Vec::new(),
@@ -201,8 +201,10 @@ has_unchecked_estimate: false,
         let has_unchecked_estimate = std::mem::take(&mut self.has_unchecked_estimate);
         if self.download.is_on_schedule() {
             // This pass runs beside the download. If it finds all pages, their number decides again.
-            let misses = has_unchecked_estimate.then(|| self.find_misses(page_number));
-            plan.misses = misses.filter(|misses| misses.is_complete() && self.unpredicted_count == 0);
+            let workload = self.workload.as_ref().filter(|_| has_unchecked_estimate);
+            plan.misses = workload
+                .map(|workload| self.run_ahead.speculate(workload, Budget::BESIDE_DOWNLOAD))
+                .filter(|misses| misses.is_complete() && misses.predicts_tree_page(page_number));
             if plan.misses.is_some() {
                 self.download = RegionDownload::new(self.volume.clone());
             }
@@ -262,10 +264,11 @@ has_unchecked_estimate: false,
         if self.run_ahead.is_enabled() {
             let predicted_pages = misses.iter().flat_map(PredictedMisses::list_missed_pages);
             let predicted_pages = Vec::from_iter(predicted_pages);
-            self.download
+            let is_covered = self
+                .download
                 .record_miss(page_number, &predicted_pages)
                 .await;
-            misses.take_if(|_| self.download.is_on_schedule());
+            misses.take_if(|_| is_covered && self.download.is_on_schedule());
         }
         if plan.has_new_scan && self.wait_for_scans(page_number).await {
             return Ok(());
@@ -281,8 +284,7 @@ has_unchecked_estimate: false,
             None => FetchOptions::default(),
         };
         let misses = misses.unwrap_or_default();
-        let workload = self.workload.as_ref();
-        let others = self.run_ahead.fetch_round(workload, misses);
+        let others = self.run_ahead.fetch_round(self.workload.as_ref(), misses);
         let siblings = (self.volume).fetch_pages(plan.siblings, FetchOptions::default());
         let page = self.volume.fetch_pages(vec![page_number], options);
         tokio::join!(biased; others, siblings, page).2?;

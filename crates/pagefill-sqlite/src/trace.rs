@@ -55,6 +55,11 @@ impl Budget {
         miss_cost: 256,
         step_count: 8000,
     };
+    /// Finds as many pages as cost the same as a typical download, in less time than that takes.
+    pub const BESIDE_DOWNLOAD: Self = Self {
+        miss_cost: 6144,
+        step_count: 72_000,
+    };
     const MAXIMUM: Self = Self {
         miss_cost: 16_384,
         step_count: 400_000,

@@ -115,33 +115,53 @@ impl RegionDownload {
     }
 
     /// Counts a round trip for `page_number`, and for the `predicted_pages` that are to be fetched with it.
-    pub async fn record_miss(&mut self, page_number: PageNumber, predicted_pages: &[PageNumber]) {
+    /// Returns whether the download's regions then hold most of these pages.
+    pub async fn record_miss(
+        &mut self,
+        page_number: PageNumber,
+        predicted_pages: &[PageNumber],
+    ) -> bool {
         self.cost.round_trip_count += 1;
         self.add_page_count(predicted_pages.len());
         let step = predicted_pages.len().div_ceil(MAX_SAMPLE_COUNT / 2).max(1);
-        let samples = predicted_pages.iter().step_by(step);
-        (self.samples).extend(samples.filter(|page| **page != page_number));
-        self.samples.push(page_number);
+        let mut new_samples = Vec::from_iter(predicted_pages.iter().step_by(step).copied());
+        new_samples.retain(|page| *page != page_number);
+        new_samples.push(page_number);
+        self.samples.extend(&new_samples);
         (self.samples).drain(..self.samples.len().saturating_sub(MAX_SAMPLE_COUNT));
         if self.cost.compute_allowed_bytes() == 0 {
-            return;
+            return false;
         }
-        for (layer, mut offsets) in self.volume.locate_stored_pages(self.samples.clone()).await {
-            let (id, byte_count) = (layer.get_id(), layer.get_frame_range().end);
+        for (layer, offsets) in self.volume.locate_stored_pages(self.samples.clone()).await {
+            let id = layer.get_id();
+            self.extend_regions(layer, offsets.clone(), page_number);
             let is_covered = |offset: &u64| self.regions.contains(&id, *offset);
             (self.samples).retain(|page| !offsets.get(page).is_some_and(is_covered));
-            offsets.retain(|_, offset| !is_covered(offset));
-            let latest = offsets.get(&page_number).copied();
-            let offsets = Vec::from_iter(offsets.into_values());
-            if let Some(ranges) = (self.regions).extend(id, byte_count, &offsets, latest, self.cost)
-            {
-                let origin = latest.unwrap_or(offsets[0]);
-                self.add_region(Region {
-                    layer,
-                    ranges,
-                    origin,
-                });
-            }
+        }
+        let uncovered_pages = new_samples
+            .iter()
+            .filter(|page| self.samples.contains(page));
+        2 * uncovered_pages.count() < new_samples.len()
+    }
+
+    /// Downloads the surroundings of the missed pages at `offsets`, if their cost allows it.
+    fn extend_regions(
+        &mut self,
+        layer: Arc<Layer>,
+        mut offsets: BTreeMap<PageNumber, u64>,
+        latest_page: PageNumber,
+    ) {
+        let (id, byte_count) = (layer.get_id(), layer.get_frame_range().end);
+        offsets.retain(|_, offset| !self.regions.contains(&id, *offset));
+        let latest = offsets.get(&latest_page).copied();
+        let offsets = Vec::from_iter(offsets.into_values());
+        if let Some(ranges) = (self.regions).extend(id, byte_count, &offsets, latest, self.cost) {
+            let origin = latest.unwrap_or(offsets[0]);
+            self.add_region(Region {
+                layer,
+                ranges,
+                origin,
+            });
         }
     }
 
