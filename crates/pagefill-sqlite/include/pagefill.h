@@ -1,6 +1,6 @@
 /*
  * `.cargo/config.toml` makes this file the first that SQLite includes. Cargo does not track these
- * headers: after a change, run `cargo clean -p libsqlite3-sys`.
+ * headers: after a change, raise `PAGEFILL_HEADER_REVISION` there, which rebuilds SQLite.
  *
  * Each of their macros wraps some calls of one function, and leaves its definition. It tells them
  * apart by the first token of one argument.

@@ -15,6 +15,21 @@ typedef struct PagefillHooks {
 #define PAGEFILL_GET_HOOKS(db)                                                                     \
   ((db)->pDbData ? (PagefillHooks *)sqlite3_get_clientdata(db, "pagefill_run_ahead") : 0)
 
+/* Whether `parse` compiles a statement of run-ahead, or one of its triggers. The statements of
+ * SQLite itself and of virtual tables stay exact. */
+#define PAGEFILL_IS_INEXACT(parse)                                                                 \
+  (PAGEFILL_GET_HOOKS((parse)->db) && (parse)->db->nVdbeExec == 0 &&                               \
+   !sqlite3ParseToplevel(parse)->nested && !sqlite3ParseToplevel(parse)->pOuterParse)
+
+/* Calls `function` on two registers, with its result in the third. As it cannot fail, the statement
+ * needs no journal for it. Opening one can run the statements of a virtual table. */
+#define PAGEFILL_ADD_CALL(parse, function, first_register)                                         \
+  ({                                                                                               \
+    int may_abort = sqlite3ParseToplevel(parse)->mayAbort;                                         \
+    sqlite3VdbeAddFunctionCall(parse, 0, first_register, first_register + 2, 2, &function, 0);     \
+    sqlite3ParseToplevel(parse)->mayAbort = may_abort;                                             \
+  })
+
 /* The values of `usage`. */
 #define PAGEFILL_USAGE_NULL_TEST 0
 #define PAGEFILL_USAGE_COMPARISON 1
@@ -77,9 +92,21 @@ typedef struct PagefillHooks {
     sqlite3_result_int64(context, limit);                                                          \
   }
 
-/* Removes the instructions that report a violated constraint. */
+#define PAGEFILL_DEFINE_HAS_OPCODE                                                                 \
+  static int pagefillHasOpcode(Vdbe *vdbe, int opcode) {                                           \
+    for (Op *op = vdbe->aOp; op < &vdbe->aOp[vdbe->nOp]; op++) {                                   \
+      if (op->opcode == opcode)                                                                    \
+        return 1;                                                                                  \
+    }                                                                                              \
+    return 0;                                                                                      \
+  }
+
+/* Removes the instructions that report a violated constraint, unless the program copies whole cells.
+ * Those cannot replace a row. */
 #define PAGEFILL_DEFINE_REMOVE_CONSTRAINTS                                                         \
   static void pagefillRemoveConstraints(Vdbe *vdbe) {                                              \
+    if (pagefillHasOpcode(vdbe, OP_RowCell))                                                       \
+      return;                                                                                      \
     for (Op *op = vdbe->aOp; op < &vdbe->aOp[vdbe->nOp]; op++) {                                   \
       if ((op->opcode == OP_Halt || op->opcode == OP_HaltIfNull) &&                                \
           (op->p1 & 0xff) == SQLITE_CONSTRAINT && op->p1 != SQLITE_CONSTRAINT_TRIGGER)             \
@@ -88,11 +115,14 @@ typedef struct PagefillHooks {
   }
 
 /* Returns whether the statement goes on after `op` has failed with `code`. The result of a function
- * is then NULL, as is a column of a row that an index has and its table lacks. A virtual table has
- * no rows, and a STRICT table accepts the value. A window would later remove the row that its
- * aggregate has rejected, so that error stays. */
+ * is then NULL, as in a query is a column of a row that an index has and its table lacks. A
+ * virtual table has no rows, and a STRICT table accepts the value. A window would later remove the
+ * row that its aggregate has rejected, so that error stays. */
 #define PAGEFILL_DEFINE_IGNORE_ERROR                                                               \
   static int pagefillIgnoreError(Vdbe *vdbe, Op *op, int code) {                                   \
+    /* After an interrupt, `op` may precede the program. */                                        \
+    if (code != SQLITE_ERROR && code != SQLITE_CORRUPT && code != SQLITE_CONSTRAINT_DATATYPE)      \
+      return 0;                                                                                    \
     switch (op->opcode) {                                                                          \
     case OP_Function: case OP_PureFunc: case OP_AggValue: case OP_AggFinal:                        \
       if (code != SQLITE_ERROR)                                                                    \
@@ -100,17 +130,13 @@ typedef struct PagefillHooks {
       sqlite3VdbeMemSetNull(&vdbe->aMem[op->opcode == OP_AggFinal ? op->p1 : op->p3]);             \
       return 1;                                                                                    \
     case OP_Column:                                                                                \
-      if (code != SQLITE_CORRUPT || !vdbe->apCsr[op->p1]->deferredMoveto ||                        \
+      if (code != SQLITE_CORRUPT || !vdbe->readOnly || !vdbe->apCsr[op->p1]->deferredMoveto ||     \
           vdbe->apCsr[op->p1]->ub.aAltMap)                                                         \
         return 0;                                                                                  \
       sqlite3VdbeMemSetNull(&vdbe->aMem[op->p3]);                                                  \
       return 1;                                                                                    \
     case OP_AggStep1:                                                                              \
-      for (Op *other = vdbe->aOp; other < &vdbe->aOp[vdbe->nOp]; other++) {                        \
-        if (other->opcode == OP_AggValue)                                                          \
-          return 0;                                                                                \
-      }                                                                                            \
-      return code == SQLITE_ERROR;                                                                 \
+      return code == SQLITE_ERROR && !pagefillHasOpcode(vdbe, OP_AggValue);                        \
     case OP_VFilter:                                                                               \
       return code == SQLITE_ERROR;                                                                 \
     default:                                                                                       \
@@ -128,6 +154,7 @@ typedef struct PagefillHooks {
   PAGEFILL_DEFINE_IS_FABRICATED                                                                    \
   PAGEFILL_DEFINE_DECIDE_FILTER                                                                    \
   PAGEFILL_DEFINE_EXTEND_LIMIT                                                                     \
+  PAGEFILL_DEFINE_HAS_OPCODE                                                                       \
   PAGEFILL_DEFINE_REMOVE_CONSTRAINTS                                                               \
   PAGEFILL_DEFINE_IGNORE_ERROR                                                                     \
   static const FuncDef pagefillFilterFunction = {                                                  \
@@ -137,7 +164,7 @@ typedef struct PagefillHooks {
   static void resolveP2Values(__VA_ARGS__)
 #define PAGEFILL_FINISH(vdbe, ...)                                                                 \
   ({                                                                                               \
-    if (PAGEFILL_GET_HOOKS((vdbe)->db))                                                            \
+    if (PAGEFILL_IS_INEXACT((vdbe)->pParse))                                                       \
       pagefillRemoveConstraints(vdbe);                                                             \
     resolveP2Values(vdbe, __VA_ARGS__);                                                            \
   })
@@ -162,7 +189,7 @@ typedef struct PagefillHooks {
 #define PAGEFILL_FILTER_addrCont , PAGEFILL_FILTER
 #define PAGEFILL_FILTER(parse, term, label, jumps_if_null)                                         \
   ({                                                                                               \
-    if (PAGEFILL_GET_HOOKS((parse)->db)) {                                                         \
+    if (PAGEFILL_IS_INEXACT(parse)) {                                                              \
       Vdbe *vdbe = (parse)->pVdbe;                                                                 \
       int first_register = (parse)->nMem + 1, false_label = sqlite3VdbeMakeLabel(parse);           \
       int flags = pLevel->pWLoop->nLTerm ? 0 : PAGEFILL_FLAG_FULL_SCAN;                            \
@@ -175,8 +202,7 @@ typedef struct PagefillHooks {
       sqlite3VdbeAddOp2(vdbe, OP_Integer, flags | PAGEFILL_FLAG_TRUE, first_register);             \
       sqlite3VdbeResolveLabel(vdbe, false_label);                                                  \
       sqlite3VdbeAddOp2(vdbe, OP_Integer, start, first_register + 1);                              \
-      sqlite3VdbeAddFunctionCall(parse, 0, first_register, first_register + 2, 2,                  \
-                                 &pagefillFilterFunction, 0);                                      \
+      PAGEFILL_ADD_CALL(parse, pagefillFilterFunction, first_register);                            \
       sqlite3VdbeAddOp2(vdbe, OP_IfNot, first_register + 2, label);                                \
     } else {                                                                                       \
       sqlite3ExprIfFalse(parse, term, label, jumps_if_null);                                       \
@@ -193,7 +219,7 @@ typedef struct PagefillHooks {
   ({                                                                                               \
     int address = sqlite3VdbeCurrentAddr(vdbe);                                                    \
     Bitmask result = sqlite3WhereCodeOneLoopStart(parse, vdbe, where, index, level, __VA_ARGS__);  \
-    if ((where)->eOnePass == ONEPASS_OFF && PAGEFILL_GET_HOOKS((parse)->db)) {                     \
+    if ((where)->eOnePass == ONEPASS_OFF && PAGEFILL_IS_INEXACT(parse)) {                          \
       for (; address < (vdbe)->nOp; address++) {                                                   \
         Op *op = &(vdbe)->aOp[address];                                                            \
         if (op->opcode == OP_NotFound && op->p1 == (level)->iTabCur && op->p2 == (level)->addrCont) \
@@ -211,15 +237,14 @@ typedef struct PagefillHooks {
 #define PAGEFILL_ROW(parse, select, table, sort, distinct, destination, ...)                       \
   ({                                                                                               \
     SortCtx *sorter = sort;                                                                        \
-    if ((select)->iLimit && !(sorter && sorter->pOrderBy) && PAGEFILL_GET_HOOKS((parse)->db)) {    \
+    if ((select)->iLimit && !(sorter && sorter->pOrderBy) && PAGEFILL_IS_INEXACT(parse)) {         \
       Vdbe *vdbe = (parse)->pVdbe;                                                                 \
       int first_register = (parse)->nMem + 1;                                                      \
       int is_scalar = (destination)->eDest == SRT_Mem || (destination)->eDest == SRT_Exists;       \
       (parse)->nMem += 3;                                                                          \
       sqlite3VdbeAddOp2(vdbe, OP_IntCopy, (select)->iLimit, first_register);                       \
       sqlite3VdbeAddOp2(vdbe, OP_Integer, is_scalar ? (select)->iLimit : 0, first_register + 1);   \
-      sqlite3VdbeAddFunctionCall(parse, 0, first_register, first_register + 2, 2,                  \
-                                 &pagefillLimitFunction, 0);                                       \
+      PAGEFILL_ADD_CALL(parse, pagefillLimitFunction, first_register);                             \
       sqlite3VdbeAddOp2(vdbe, OP_IntCopy, first_register + 2, (select)->iLimit);                   \
     }                                                                                              \
     selectInnerLoop(parse, select, table, sorter, distinct, destination, __VA_ARGS__);             \
@@ -231,7 +256,7 @@ typedef struct PagefillHooks {
 #define PAGEFILL_ABORT_rc , PAGEFILL_ABORT
 #define PAGEFILL_ABORT(vdbe, code, op, ops)                                                        \
   ({                                                                                               \
-    if (PAGEFILL_GET_HOOKS(db) && pagefillIgnoreError(vdbe, op, code)) {                           \
+    if (PAGEFILL_GET_HOOKS(db) && db->nVdbeExec == 1 && pagefillIgnoreError(vdbe, op, code)) {     \
       sqlite3DbFree(db, vdbe->zErrMsg);                                                            \
       vdbe->zErrMsg = 0;                                                                           \
       vdbe->rc = code = SQLITE_OK;                                                                 \
