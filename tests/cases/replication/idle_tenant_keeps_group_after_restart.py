@@ -15,7 +15,7 @@ from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.processes import kill_servers
 from support.sql import retry_sql
 
-CASES = [Case(expected_failure=r"may exist only on the disks.*after accept-data-loss: \[\(1,\)\]")]
+CASES = [Case(bug=476)]
 
 RESOURCES = Resources(seconds=110)
 

@@ -14,10 +14,7 @@ from support.http import send_pipeline
 from support.links import run_commands
 from support.power_loss import Disk
 
-CASES = [
-    Case(bug=371, expected_failure="is still in the group"),
-    Case(bug=371, flags="--stall", expected_failure="is still in the group"),
-]
+CASES = [Case(bug=371), Case(bug=371, flags="--stall")]
 RESOURCES = Resources(seconds=100)
 REPLACEMENT_TIMEOUT = 60
 

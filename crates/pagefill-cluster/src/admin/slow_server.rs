@@ -1,16 +1,16 @@
-//! Drains this server for as long as it is much slower than the others.
+//! Drains this server for as long as it is much slower than the others, or its write-ahead log has failed.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use derive_new::new;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     admin::drain::Drain,
     message::wire::{Message, Response},
     peers::{Peers, failure_detector::FAILURE_TIMEOUT},
-    placement::slowness::may_shed_tenants,
+    placement::slowness::{Slowness, may_shed_tenants},
     process::{Process, speed_probe::SAMPLE_INTERVAL},
 };
 
@@ -48,13 +48,20 @@ impl SlowServerWatch {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             self.process.speed_probe.record_stalled_call();
+            (self.process.speed_probe.history.lock()).check_log(Instant::now());
             let was_shedding = self.process.is_slow.load(Relaxed);
             let is_shedding = self.should_shed_tenants(was_shedding).await;
             self.process.is_slow.store(is_shedding, Relaxed);
             metrics::gauge!("pagefill_slow_server").set(u8::from(is_shedding));
             if is_shedding != was_shedding {
-                let sample = self.process.speed_probe.history.lock().get_last_sample();
+                let history = self.process.speed_probe.history.lock();
+                let sample = history.get_last_sample();
                 match is_shedding {
+                    true if history.find_slowness(false) == Some(Slowness::FailedLog) => {
+                        tracing::error!(
+                            "the write-ahead log of this server has failed; handing its tenants over"
+                        )
+                    }
                     true => tracing::warn!(
                         ?sample,
                         "this server is much slower than the others; handing its tenants over"

@@ -13,7 +13,7 @@ use std::{
 
 use derive_new::new;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefill_format::{Epoch, TenantName};
+use pagefill_format::{Epoch, LogState, Ownership, TenantName};
 use pagefill_runtime::add_jitter;
 use pagefill_storage::{Log, StorageError, TenantBucket, list_all_names};
 use pagefill_store::Priority;
@@ -60,14 +60,56 @@ impl SuccessorRequests {
             .await;
     }
 
-    /// Sees to it that the entries which an earlier process left in the write-ahead log reach the bucket.
-    pub async fn ship_recovered_entries(self: Arc<Self>, mut recovered: Vec<(TenantName, Epoch)>) {
-        while !recovered.is_empty() {
+    /// Sees to it that the replicated epochs of earlier processes end, so that the entries which they
+    /// left in the write-ahead log, of `entry_epochs`, reach the bucket.
+    pub async fn ship_recovered_entries(self: Arc<Self>, entry_epochs: Vec<(TenantName, Epoch)>) {
+        let (wal, entry_epochs) = (&self.replication.wal, BTreeMap::from_iter(entry_epochs));
+        let end_epoch = async |tenant: TenantName| {
+            let entry_epoch = (entry_epochs.get(&tenant).copied())
+                .filter(|epoch| wal.find_epoch(&tenant) == Some(*epoch));
+            match self.find_recovered_epoch(&tenant, entry_epoch).await {
+                Ok(Some(epoch)) => self.replication.request_successor(&tenant, epoch).await,
+                Ok(None) => wal.remove_recovered_tenant(&tenant),
+                Err(error) => {
+                    tracing::warn!(%tenant, %error, "cannot read the group of an earlier process")
+                }
+            }
+        };
+        while !wal.list_recovered_tenants().is_empty() {
             sleep(add_jitter(RETRY_DELAY)).await;
-            recovered
-                .retain(|(tenant, epoch)| self.replication.wal.find_epoch(tenant) == Some(*epoch));
-            self.request_successors(&recovered).await;
+            let tenants = stream::iter(wal.list_recovered_tenants());
+            tenants.for_each_concurrent(CONCURRENCY, &end_epoch).await;
         }
+    }
+
+    /// Returns the epoch of `tenant` that may still depend on an earlier process of this server.
+    /// Releases the entries of `entry_epoch` if that has ended. It opens no closed tenant.
+    async fn find_recovered_epoch(
+        &self,
+        tenant: &TenantName,
+        entry_epoch: Option<Epoch>,
+    ) -> Result<Option<Epoch>, StorageError> {
+        let identity = &self.process.identity;
+        let has_earlier_process = |group: &Ownership| {
+            let mut members = group.iter_members();
+            group.is_replicated
+                && members.any(|member| member.id == identity.id && member != identity)
+        };
+        // A group that has a running member is usually replaced by now, which its route shows.
+        let known_group = self.replication.find_known_group(tenant);
+        if known_group.is_some_and(|group| !has_earlier_process(&group)) {
+            return Ok(entry_epoch);
+        }
+        let Some(state) = self.read_log_state(tenant).await? else {
+            return Ok(entry_epoch);
+        };
+        let epoch = state.position.epoch;
+        (self.replication.wal).release_entries(tenant, epoch, 0);
+        let is_member = state.ownership.as_deref().is_some_and(has_earlier_process);
+        Ok(
+            (entry_epoch.filter(|entry_epoch| *entry_epoch >= epoch))
+                .or(is_member.then_some(epoch)),
+        )
     }
 
     /// Returns whether the owner has failed as of its last ping, and starts the next when that is due.
@@ -126,13 +168,10 @@ impl SuccessorRequests {
         }
     }
 
-    /// Returns the tenant's current epoch, if it is replicated and has any process of this server as a member.
-    async fn read_member_epoch(
-        &self,
-        tenant: TenantName,
-    ) -> Result<Option<(TenantName, Epoch)>, StorageError> {
+    /// Returns the state at the end of the tenant's log, or `None` if the tenant does not exist.
+    async fn read_log_state(&self, tenant: &TenantName) -> Result<Option<LogState>, StorageError> {
         let (bucket, priority) = (
-            TenantBucket::new(&self.process.store, &tenant),
+            TenantBucket::new(&self.process.store, tenant),
             Priority::Bulk,
         );
         let log = match Log::open(bucket, priority).await {
@@ -141,7 +180,17 @@ impl SuccessorRequests {
         };
         let window = log.lock_head().manifest.tail_length_hint;
         log.catch_up(window.into(), priority).await?;
-        let state = &log.lock_head().state;
+        Ok(Some(log.lock_head().state.clone()))
+    }
+
+    /// Returns the tenant's current epoch, if it is replicated and has any process of this server as a member.
+    async fn read_member_epoch(
+        &self,
+        tenant: TenantName,
+    ) -> Result<Option<(TenantName, Epoch)>, StorageError> {
+        let Some(state) = self.read_log_state(&tenant).await? else {
+            return Ok(None);
+        };
         let is_member = (state.ownership.iter())
             .flat_map(|group| group.iter_members())
             .any(|member| member.id == self.process.identity.id);

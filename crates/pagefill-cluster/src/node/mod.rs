@@ -143,9 +143,6 @@ impl Node {
             let _context = runtime.enter();
             node.process.spawn(node.process.clone().run_stall_probe());
         }
-        let watch =
-            SlowServerWatch::new(node.process.clone(), node.peers.clone(), node.drain.clone());
-        node.process.spawn(watch.run_checks());
         node.process.spawn(node.status.clone().run_health_reports());
         Ok(node)
     }
@@ -187,6 +184,9 @@ impl Node {
         self.process
             .spawn(std::future::pending().map(move |()| drop(node)));
         self.spawn_background_tasks(recovered_epochs);
+        let watch =
+            SlowServerWatch::new(self.process.clone(), self.peers.clone(), self.drain.clone());
+        self.process.spawn(watch.run_checks());
         self.registration.notify_members(Message::Join).await;
         Ok(())
     }

@@ -4,6 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// A server is slow once this many samples in a row are.
 const SLOW_SAMPLE_COUNT: usize = 6;
@@ -42,6 +43,8 @@ pub enum Slowness {
     CpuOrReads,
     /// Syncs vary far more than reads, so other servers' count only for this.
     Writes,
+    /// Its write-ahead log fails or stalls, so any server with a working one is better.
+    FailedLog,
 }
 
 impl SpeedSample {
@@ -72,23 +75,51 @@ impl SpeedSample {
     }
 }
 
-/// A server's samples, the newest first.
+/// A server's samples, and the state of its write-ahead log.
 #[derive(Default)]
-pub struct SpeedHistory(VecDeque<SpeedSample>);
+pub struct SpeedHistory {
+    /// The newest first.
+    samples: VecDeque<SpeedSample>,
+    /// That of the log's oldest write since the last successful one.
+    log_deadline: Option<Instant>,
+    /// The log counts as failed for this many more calls of `check_log`.
+    log_recovery_check_count: usize,
+}
 
 impl SpeedHistory {
+    pub fn begin_log_write(&mut self, deadline: Instant) {
+        self.log_deadline.get_or_insert(deadline);
+    }
+
+    /// Records that a write to the log has succeeded.
+    pub fn end_log_write(&mut self) {
+        self.log_deadline = None;
+    }
+
+    /// Call it as often as `record_sample`.
+    pub fn check_log(&mut self, now: Instant) {
+        self.log_recovery_check_count = match self.log_deadline {
+            Some(deadline) if deadline < now => RECOVERY_SAMPLE_COUNT,
+            _ => self.log_recovery_check_count.saturating_sub(1),
+        };
+    }
+
+    fn has_failed_log(&self) -> bool {
+        self.log_recovery_check_count > 0
+    }
+
     pub fn record_sample(&mut self, sample: SpeedSample) {
-        self.0.push_front(sample);
-        self.0
+        self.samples.push_front(sample);
+        self.samples
             .truncate(RECOVERY_SAMPLE_COUNT + SLOW_SAMPLE_COUNT - 1);
     }
 
     pub fn get_last_sample(&self) -> Option<SpeedSample> {
-        self.0.front().copied()
+        self.samples.front().copied()
     }
 
     fn count_recent_samples(&self, test: fn(&SpeedSample) -> bool) -> usize {
-        let samples = self.0.iter().take(SLOW_SAMPLE_COUNT);
+        let samples = self.samples.iter().take(SLOW_SAMPLE_COUNT);
         samples.filter(|sample| test(sample)).count()
     }
 
@@ -99,6 +130,9 @@ impl SpeedHistory {
 
     /// Returns whether the server could serve a slow server's tenants much better.
     pub fn is_healthy(&self, slowness: Slowness) -> bool {
+        if slowness == Slowness::FailedLog {
+            return !self.has_failed_log();
+        }
         let is_usual = |test| 2 * self.count_recent_samples(test) > SLOW_SAMPLE_COUNT;
         is_usual(SpeedSample::is_healthy)
             && (slowness != Slowness::Writes || is_usual(SpeedSample::has_fast_write))
@@ -114,7 +148,7 @@ impl SpeedHistory {
                 SLOW_SAMPLE_COUNT
             };
             let mut run_length = 0;
-            self.0.iter().take(period).any(|sample| {
+            self.samples.iter().take(period).any(|sample| {
                 run_length = if test(sample) { run_length + 1 } else { 0 };
                 run_length == SLOW_SAMPLE_COUNT
             })
@@ -122,9 +156,10 @@ impl SpeedHistory {
         if is_lasting(SpeedSample::is_slow) {
             return Some(Slowness::CpuOrReads);
         }
-        let written_bytes: u64 = self.0.iter().map(|sample| sample.written_bytes).sum();
+        let written_bytes: u64 = self.samples.iter().map(|sample| sample.written_bytes).sum();
         (is_lasting(SpeedSample::has_slow_write) && written_bytes < MAX_STARVED_WRITTEN_BYTES)
             .then_some(Slowness::Writes)
+            .or(self.has_failed_log().then_some(Slowness::FailedLog))
     }
 }
 

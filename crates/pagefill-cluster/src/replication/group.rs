@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use pagefill_format::{Epoch, NodeIdentity, Seal, Slot, TenantName, Txid};
+use pagefill_format::{Epoch, NodeIdentity, Seal, Slot, Successor, TenantName, Txid};
 use pagefill_protocol::{
     Event, Machine, MemberId, SealMode, Status,
     notices::{CommitNotice, NoticeReceiver},
@@ -157,6 +157,7 @@ impl Replication {
             let (driver, owner) = (self.get_driver(tenant), MemberId(group.owner.incarnation));
             let known = &mut driver.state.lock().replicated_owner;
             *known = (*known).max(Some((route.position.epoch, owner)));
+            self.wal.record_membership(tenant, route.position.epoch);
         }
     }
 
@@ -190,6 +191,12 @@ impl GroupDriver {
 
     pub fn get_status(&self) -> Status {
         self.state.lock().machine.get_status()
+    }
+
+    fn record_membership(&self, epoch: Epoch) {
+        if let Some(replication) = self.replication.upgrade() {
+            replication.wal.record_membership(&self.tenant, epoch);
+        }
     }
 
     /// Tells `log` how far other servers have seen it reach, so that it notices a lost record.
@@ -333,8 +340,10 @@ impl GroupDriver {
                 is_replicated: true,
                 ..
             } = request
+                && state.replicated_owner < Some((epoch, sender))
             {
-                state.replicated_owner = state.replicated_owner.max(Some((epoch, sender)));
+                state.replicated_owner = Some((epoch, sender));
+                self.record_membership(epoch);
             }
             let status = state.machine.get_status();
             match &request {
@@ -405,6 +414,9 @@ impl GroupDriver {
         if !is_valid() {
             _ = outcome.send(false);
             return has_won;
+        }
+        if matches!(&seal.successor, Successor::Owned(group) if group.is_replicated) {
+            self.record_membership(epoch.next());
         }
         state.seals.push(PendingSeal {
             seal,

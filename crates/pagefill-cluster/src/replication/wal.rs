@@ -6,9 +6,10 @@
 
 mod file;
 pub(crate) mod mark;
+mod memberships;
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet, btree_map},
     path::Path,
     sync::{
         Arc,
@@ -23,7 +24,7 @@ use pagefill_storage::{StorageError, run_blocking};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::sleep,
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -35,6 +36,7 @@ use crate::{
         wal::{
             file::{LogFiles, Run},
             mark::{LogPosition, Mark, MarkWriter},
+            memberships::{Memberships, create_records},
         },
     },
 };
@@ -42,6 +44,11 @@ use crate::{
 /// The least time between two marks, and so about the least age at which an old disk is detected.
 const MARK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A log that has failed is written this often although nothing is queued, to detect its recovery.
+const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The log has failed once a batch is not synced in this time, plus that of its entries at the rate below.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_WRITE_BYTES_PER_SECOND: f64 = 10e6;
 
 /// `W` is who waits for a write.
 struct State<W = Arc<GroupDriver>> {
@@ -52,6 +59,7 @@ struct State<W = Arc<GroupDriver>> {
     /// The first index in `runs` that the next batch holds, and who waits for it. It holds no
     /// entry itself, so a stalled disk keeps none in memory that is in the bucket.
     queue: BTreeMap<TenantName, ((Epoch, u64), W)>,
+    memberships: Memberships,
 }
 
 impl<W> Default for State<W> {
@@ -60,6 +68,7 @@ impl<W> Default for State<W> {
             incarnations: Vec::new(),
             runs: BTreeMap::new(),
             queue: BTreeMap::new(),
+            memberships: Memberships::default(),
         }
     }
 }
@@ -121,11 +130,20 @@ impl<W> State<W> {
     }
 
     fn copy_snapshot(&self) -> (Option<Vec<u64>>, Vec<Run>) {
-        (
-            Some(self.incarnations.clone()),
-            self.runs.values().cloned().collect(),
-        )
+        let Memberships {
+            epochs, recovered, ..
+        } = &self.memberships;
+        let tenants = BTreeSet::from_iter(epochs.keys().chain(recovered));
+        let mut runs = create_records(tenants, &self.runs);
+        runs.extend(self.runs.values().cloned());
+        (Some(self.incarnations.clone()), runs)
     }
+}
+
+fn compute_write_timeout(runs: &[Run]) -> Duration {
+    let entries = runs.iter().flat_map(|run| &run.entries);
+    let byte_count: f64 = entries.map(|entry| entry.byte_count as f64).sum();
+    WRITE_TIMEOUT + Duration::from_secs_f64(byte_count / MIN_WRITE_BYTES_PER_SECOND)
 }
 
 #[derive(Default)]
@@ -150,15 +168,17 @@ impl WriteAheadLog {
         incarnation: u64,
     ) -> (LogFiles, Vec<LogPosition>) {
         let (mut files, batches) = LogFiles::open(directory, log_id, byte_count, incarnation);
-        let mut recovered: State = State::default();
+        let (mut recovered, mut tenants): (State, _) = (State::default(), BTreeSet::new());
         for batch in batches.into_iter().flatten() {
             recovered
                 .incarnations
                 .extend(batch.incarnations.into_iter().flatten());
-            batch
-                .runs
-                .into_iter()
-                .for_each(|run| recovered.add_run(run));
+            for run in batch.runs {
+                tenants.insert(run.tenant.clone());
+                if !run.entries.is_empty() {
+                    recovered.add_run(run);
+                }
+            }
         }
         let mut missing_logs = Vec::new();
         if let Some(mark) = mark {
@@ -175,6 +195,7 @@ impl WriteAheadLog {
             files.sequence = files.sequence.max(mark.position.sequence);
         }
         recovered.incarnations.push(incarnation);
+        recovered.memberships.recovered = tenants;
         *self.state.lock() = recovered;
         self.is_unread.store(files.has_read_error, Relaxed);
         (files, missing_logs)
@@ -323,24 +344,39 @@ impl Replication {
     }
 
     async fn run_log_writer(self: Arc<Self>, mut files: LogFiles, marks: watch::Sender<Mark>) {
+        let (history, mut has_failed) = (&self.process.speed_probe.history, false);
         loop {
-            match files.is_reserving() {
-                true => files = run_blocking(move || (files.reserve_next_part(), files).1).await,
-                false => self.wal.batch_due.notified().await,
+            let batch_due = self.wal.batch_due.notified();
+            if has_failed {
+                _ = timeout(RECOVERY_CHECK_INTERVAL, batch_due).await;
+            } else if files.is_reserving() {
+                (history.lock()).begin_log_write(Instant::now() + WRITE_TIMEOUT);
+                files = run_blocking(move || (files.reserve_next_part(), files).1).await;
+                history.lock().end_log_write();
+            } else {
+                batch_due.await;
             }
-            let (queue, snapshot) = {
+            if files.needs_snapshot() {
+                let get_epoch = |tenant: &_| self.get_driver(tenant).get_status().epoch;
+                self.wal.remove_ended_memberships(get_epoch);
+            }
+            let (queue, (incarnations, runs)) = {
                 let mut state = self.wal.state.lock();
                 let queue = state.take_queue();
-                if queue.is_empty() {
+                let tenants = std::mem::take(&mut state.memberships.queue);
+                let mut runs = create_records(&tenants, &state.runs);
+                runs.extend(queue.iter().map(|(run, _)| run.clone()));
+                if runs.is_empty() && !has_failed {
                     continue;
                 }
-                (queue, files.needs_snapshot().then(|| state.copy_snapshot()))
+                let snapshot = files.needs_snapshot().then(|| state.copy_snapshot());
+                (queue, snapshot.unwrap_or((None, runs)))
             };
-            let (incarnations, runs) = snapshot
-                .unwrap_or_else(|| (None, queue.iter().map(|(run, _)| run.clone()).collect()));
+            (history.lock()).begin_log_write(Instant::now() + compute_write_timeout(&runs));
             let write = move || (files.write_batch(incarnations, runs), files);
             let result;
             (result, files) = run_blocking(write).await;
+            let has_entries = !queue.is_empty();
             for (run, driver) in queue {
                 driver.handle_event(Event::Persisted {
                     epoch: run.epoch,
@@ -350,11 +386,18 @@ impl Replication {
             }
             match result {
                 Ok(()) => {
+                    history.lock().end_log_write();
                     self.wal.is_unread.store(false, Relaxed);
-                    marks.send_modify(|mark| mark.position.sequence = files.sequence)
+                    has_failed = false;
+                    // The mark guards only entries, and costs a PUT.
+                    if has_entries {
+                        marks.send_modify(|mark| mark.position.sequence = files.sequence)
+                    }
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "cannot write the write-ahead log; commits go to the bucket instead");
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::warn!(%error, "cannot write the write-ahead log; commits go to the bucket instead");
+                    }
                     metrics::counter!("pagefill_wal_failures_total").increment(1);
                     sleep(RETRY_DELAY).await;
                 }
