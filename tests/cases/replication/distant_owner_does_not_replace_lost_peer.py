@@ -9,7 +9,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.cluster import create_tenant, start_cluster
 from support.links import Network
 
-CASES = [Case(bug=372, expected_failure="expected a new witness", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=372)]
 RESOURCES = Resources(seconds=80)
 REPLACEMENT_TIMEOUT = 45
 

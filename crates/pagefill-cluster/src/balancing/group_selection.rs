@@ -11,11 +11,12 @@ use tokio::time::Instant;
 use crate::{
     membership::registry::Registry,
     options::Mechanism,
-    peers::Peers,
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT},
     placement::{GroupPeers, Liveness, choose_group, domains::is_same_rack},
     process::Process,
 };
 
+/// A candidate must answer a ping within this, plus the delays that its earlier pings have shown.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_ROUND_COUNT: usize = 4;
 /// For about this long, the pings of a new standby do not show the tenant yet.
@@ -107,7 +108,9 @@ impl GroupSelector {
                 break;
             }
             let probe = async |member| {
-                let load = self.peers.probe(member, CANDIDATE_TIMEOUT).await?;
+                let margin = self.peers.get_jitter_margin() + self.peers.get_hedge_timeout(member);
+                let probe_timeout = FAILURE_TIMEOUT.min(CANDIDATE_TIMEOUT + margin);
+                let load = self.peers.probe(member, probe_timeout).await?;
                 load.accepts_tenants().then(|| member.clone())
             };
             let answered = join_all(unconfirmed.into_iter().map(probe)).await;
