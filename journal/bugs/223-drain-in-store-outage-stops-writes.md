@@ -46,7 +46,7 @@
   succeed. The requests that waited there get the successor's route, without a read of the log. A drain skips a standby
   that reports no bucket lease.
 - **Tests:** `standby_that_alone_has_no_listings_passes_its_takeover_on`, `drain_skips_a_standby_that_alone_has_no_listings`.
-- **Cost:** one ping for each drained tenant. A crash, or a drain in the fault's first 2 s, stops the tenant for about 12 s, by reading.
+- **Cost:** one ping for each drained tenant. A crash, or a drain in the fault's first 2 s, stops the tenant for about 7 s.
 
 ## A peer's death while GETs failed stopped writes (fixed)
 
@@ -70,13 +70,26 @@
   against 11 to 19 s before the regression. I have not found the cause of the slow runs. By reading, each slow listing makes
   a peer refuse test writes for 2 s, and `pass_on` needs three in a row.
 
-## A standby without GETs fails the writes that waited for it (open)
+## A failover from a server without the store was too slow for the waiting write (fixed)
+
+- **Case:** `tests/cases/object_store/prefix_fault_needs_peer_reads.py --owner --latency`.
+- **Symptom:** in 27 runs with 600 ms listings, the first write came after 12.6 to 16.4 s, and three runs failed a write.
+  The 43 s above did not recur.
+- **Cause:** the three checks of 1.5 s began only after a stall of 5 s. A peer refused test writes for 2 s after each slow
+  listing, such as that of the members, and each refusal restarted the checks after a pause.
+- **Fix:** the checks begin once a commit or seal has waited 1.5 s, and the move still needs the stall of 5 s. A late
+  listing no longer counts as a queue in the store. When a peer refuses, the checks go on with another.
+- **Result:** 7.3 to 7.5 s.
+- **Test:** `owner_without_store_writes_is_replaced_in_the_documented_time`, whose limit fell from 11 to 7 s.
+- **Cost:** two test writes every 2 s for a tenant whose commit takes 1.5 to 5 s.
+
+## A standby without GETs failed the writes that waited for it (fixed)
 
 - **Found by:** a model-run check of the fix of bug 260. `287791b` has it too.
-- **Case:** `tests/cases/object_store/standby_without_gets_fails_writes.py`, an expected failure of 37 s.
-- **Symptom:** the standby's GETs fail below a `bucket` tenant's prefix, and the owner is killed. A successor takes writes
-  after 12 s, but the waiting writes that the standby routes get `OUTCOME_UNKNOWN` after 21 to 24 s (8 of 8 runs). With
-  `--many`, writes through other servers fail too (10 of 12 runs). `replicated` tenants did not show it.
-- **Likely cause, not confirmed:** a retry's lookup reaches the standby after its seal has ended and before it knows the
-  successor's route. `acquire_ownership` then waits 10 s in `probe_log`, and the router treats that error as final.
-- **No fix was tried.** It takes two faults, and later writes succeed.
+- **Case:** `tests/cases/object_store/standby_without_gets_fails_writes.py`.
+- **Symptom:** the standby's GETs fail below a `bucket` tenant's prefix, and the owner is killed. A successor took writes
+  after 12 s, but writes that had waited got `OUTCOME_UNKNOWN` after 21 to 24 s.
+- **Cause:** the successor's fence ends the standby's attempts before the standby learns the new route. A retry's lookup
+  in that interval waited 10 s for a read of the log, and the router treated its error as final.
+- **Fix:** a lookup ends with a redirect once its server has heard of an epoch that its own replica has not reached.
+- **Test:** `writes_succeed_soon_after_a_standby_without_gets_passes_its_takeover_on`.

@@ -13,15 +13,19 @@
 - **Cost:** a few test writes every 1.5 s while an upload is stalled. A server of `2c31e40` lacks the message, and so is
   no successor for this fault.
 
-## Still open
+## With small commits only (fixed)
 
 - **Found by:** a model-run check of this fix.
-- **Case:** `tests/cases/object_store/small_commits_keep_owner_without_layers.py`, an expected failure.
-- **Symptom:** if no commit exceeds 4 MiB, the owner keeps the tenant. With the default `--page-memory`, each write took
+- **Case:** `tests/cases/object_store/small_commits_keep_owner_without_layers.py`, also with `--replicated`.
+- **Symptom:** if no commit exceeded 4 MiB, the owner kept the tenant. With the default `--page-memory`, each write took
   15 s after about 530 commits of 500 kB.
-- **Cause, by reading:** compaction fails, so the tail reaches a quarter of `--page-memory`, and `wait_for_page_memory`
-  runs to its timeout. At half, writes are refused. No commit is stalled and no upload is pending, so nothing tests `layers/`.
-- **Tried and reverted:** a separate task in `watch_owners` that calls `find_successor_with_layer_access` while
-  `is_tail_large`. In one test, the tenant kept its owner for 8 s with the fault on both servers, and moved once only the
-  owner had it. But the next write failed with `UNAVAILABLE` after 15 s, and the case did not end within 55 s. Both ran
-  in a debug build on an overloaded machine. The cause of these failures is unknown.
+- **Cause:** compaction fails, so the tail reaches a quarter of `--page-memory`, and `wait_for_page_memory` runs to its
+  timeout. No commit is stalled and no upload is pending, so nothing tested `layers/`.
+- **Fix:** the owner also tests `layers/` while its writes wait for a compaction. That alone had been tried and reverted,
+  because writes then failed with `UNAVAILABLE`. The reason was a second bug: the successor saw that its predecessor had
+  the whole file, and passed the tenant back after 1.3 s, before its own compaction had ended. The tenant moved twice
+  every 6.5 s for good. A server that has passed a tenant on now reports no local pages until its test writes and reads
+  of that prefix succeed. This applies to a fault below `log/` too.
+- **Test:** `tenant_does_not_return_to_an_owner_that_still_cannot_write`, and the case.
+- **Cost:** a test write every 2 s while writes wait for a compaction.
+- **Limit:** rebalancing can still move the tenant to that server, which passes it on again.

@@ -452,7 +452,11 @@ impl Request {
                         permit.record_stall(progressed_at);
                         permit.mark_blocked();
                     }
-                    if attempts.len() > 1 && now - progressed_at >= OVERLOAD_LATENCY {
+                    // A store can be this slow for listings while it has no queue.
+                    if attempts.len() > 1
+                        && now - progressed_at >= OVERLOAD_LATENCY
+                        && self.operation != Operation::List
+                    {
                         hedging.lock().record_overload();
                     }
                     if hedging.lock().take_late_hedge(self.size) {

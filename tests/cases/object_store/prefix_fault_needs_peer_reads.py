@@ -11,16 +11,7 @@ from collections import Counter
 
 from harness import BugFound, Case, RequestError, run_case
 
-CASES = [
-    Case(bug=223),
-    Case(bug=223, flags="--owner"),
-    Case(
-        bug=223,
-        flags="--owner --latency",
-        expected_failure=r"expected a failover within 30 s",
-        intermittent="the failover takes about 13 s or about 43 s, and the cause is unknown",
-    ),
-]
+CASES = [Case(bug=223), Case(bug=223, flags="--owner"), Case(bug=223, flags="--owner --latency")]
 
 DURATION = 70
 MAX_SECONDS = 30

@@ -11,12 +11,7 @@ from collections import Counter
 
 from harness import BugFound, Case, RequestError, run_case
 
-CASES = [
-    Case(
-        bug=261,
-        expected_failure=r"expected a failover; writes took \[[0-9., ]+\] s after \d+ commits, owner (s\d) then \1, errors \[\]",
-    )
-]
+CASES = [Case(bug=261), Case(bug=261, flags="--replicated")]
 
 
 COMMIT_COUNT, MAX_OUTAGE_SECONDS, SLOW_SECONDS, MAX_SLOW_COUNT = 30, 60, 14, 2

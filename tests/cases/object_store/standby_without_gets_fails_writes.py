@@ -12,13 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, Cluster, RequestError, Server, run_case
 
-CASES = [
-    Case(
-        bug=223,
-        expected_failure=r"expected only successes, got .*object store is unavailable for",
-        intermittent="a retry must reach the standby before it knows its successor",
-    )
-]
+CASES = [Case(bug=223)]
 
 TENANT = "unreadable"
 

@@ -115,7 +115,8 @@ impl Handovers {
             tasks.retain(|_, task| !task.is_finished());
             for replica in self.replicas.list_replicas() {
                 if (self.process.is_store_unreachable() && replica.get_owner().is_some())
-                    || replica.is_stalled()
+                    || replica.is_waiting_for_store()
+                    || replica.is_waiting_for_layer()
                 {
                     let entry = tasks.entry(replica.tenant.clone());
                     entry.or_insert_with(|| {
@@ -150,9 +151,11 @@ impl Handovers {
                 _ = is_store_unreachable.wait_for(|is_store_unreachable| *is_store_unreachable) => None,
             };
         }
-        if successor.is_none() && self.process.is_store_unreachable() {
+        if successor.is_some() {
+            self.store_access.record_transfer(&replica.tenant);
+        } else if self.process.is_store_unreachable() {
             successor = self.store_access.find_successor(&replica).await;
-        } else if successor.is_none() {
+        } else {
             sleep(OWNER_PROBE_TIMEOUT).await;
         }
         let Some(successor) = successor else {

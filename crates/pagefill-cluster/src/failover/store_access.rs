@@ -7,6 +7,7 @@ mod loss;
 mod successors;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -20,7 +21,8 @@ use pagefill_format::{TenantName, Txid};
 use pagefill_runtime::SingleFlight;
 use pagefill_storage::{StorageError, TenantBucket};
 use pagefill_store::{Priority, Store};
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     balancing::group_selection::GroupSelector,
@@ -30,6 +32,7 @@ use crate::{
     process::Process,
     replication::{
         commit::{MAX_BUCKET_LAG_BYTES, STALL_THRESHOLD},
+        follower_state::RETURN_PERIOD,
         owner::Owner,
         replica::Replica,
     },
@@ -94,6 +97,23 @@ impl Replica {
             .is_some_and(|owner| owner.is_stalled() || is_holding_writes(&owner))
             || self.driver.get_seal_age() > Some(STALL_THRESHOLD)
     }
+
+    /// Like `is_stalled`, but holds early enough for the checks that precede a move to end soon after a stall begins.
+    pub(super) fn is_waiting_for_store(&self) -> bool {
+        let commit_age = self.get_owner().and_then(|owner| {
+            let durable_txid = *owner.durable_txid.borrow();
+            owner.commits.lock().get_age_after(durable_txid)
+        });
+        commit_age.max(self.driver.get_seal_age()) > Some(OWNER_PROBE_TIMEOUT) || self.is_stalled()
+    }
+
+    /// Returns whether this owner's writes wait for the upload of a large commit, or for a compaction.
+    pub(super) fn is_waiting_for_layer(&self) -> bool {
+        self.get_owner().is_some_and(|owner| {
+            let has_pending_upload = owner.commits.lock().has_pending_upload;
+            (has_pending_upload && self.is_stalled()) || self.volume.is_tail_large()
+        })
+    }
 }
 
 /// Compares the store access of this server with that of its peers.
@@ -106,9 +126,28 @@ pub(crate) struct StoreAccess {
     /// The waits of `wait_until_writable`.
     #[new(default)]
     write_checks: SingleFlight<TenantName>,
+    /// When each tenant was passed on because this server lacked access to its prefix, or to a part of it.
+    #[new(default)]
+    transfer_times: Mutex<BTreeMap<TenantName, Instant>>,
 }
 
 impl StoreAccess {
+    pub(super) fn record_transfer(&self, tenant: &TenantName) {
+        let mut times = self.transfer_times.lock();
+        times.retain(|_, time| time.elapsed() < 2 * RETURN_PERIOD);
+        times.insert(tenant.clone(), Instant::now());
+    }
+
+    /// Returns whether this server has passed `tenant` on for lack of access to its prefix, and still lacks it.
+    pub async fn has_lasting_fault(&self, tenant: &TenantName) -> bool {
+        let store = &self.process.bucket_lease.probe_store;
+        let is_transferred = self.transfer_times.lock().contains_key(tenant);
+        is_transferred
+            && !(probe_write(store, tenant, CHECK_INTERVAL).await
+                && probe_layer_write(store, tenant, CHECK_INTERVAL).await
+                && probe_prefix_reads(store, tenant, OWNER_PROBE_TIMEOUT).await)
+    }
+
     /// Returns `Reply::Done` if the tenant's commits would be prompt on this server.
     pub async fn answer_write_probe(&self, tenant: &TenantName) -> Reply {
         let is_prompt = !self.process.store.is_overloaded()

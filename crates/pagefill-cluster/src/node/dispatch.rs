@@ -131,13 +131,13 @@ impl Node {
                 prefetch,
                 known_route,
             } => {
-                self.replication
-                    .run_with_store(self.owner_lookups.handle_acquire(
-                        tenant,
-                        prefetch,
-                        known_route,
-                    ))
-                    .await?
+                let lookup =
+                    (self.owner_lookups).handle_acquire(tenant, prefetch, known_route.clone());
+                tokio::select! {
+                    biased;
+                    result = self.replication.run_with_store(lookup) => result?,
+                    reply = self.replication.wait_for_redirect(tenant, known_route.as_ref()) => reply,
+                }
             }
             TenantRequest::TakeOver { epoch } => {
                 self.takeovers
@@ -201,6 +201,8 @@ impl Node {
             TenantRequest::CountLocalPages => {
                 let directory = self.process.get_tenant_directory(tenant);
                 Reply::PageCount(match self.replicas.find_replica(tenant) {
+                    // A count makes the caller pass the tenant back.
+                    _ if self.store_access.has_lasting_fault(tenant).await => 0,
                     Some(replica) => replica.volume.count_present_pages(),
                     None => run_blocking(move || Volume::count_stored_pages(&directory)).await,
                 })

@@ -11,6 +11,7 @@ use crate::{
 };
 
 const STORE_LOSS_TIMEOUT: Duration = Duration::from_millis(100);
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Replication {
     /// Returns a redirect or a refusal if this server is not the owner and should not open the tenant.
@@ -34,6 +35,24 @@ impl Replication {
                     .is_some_and(|replica| replica.driver.is_yielding());
                 (is_yielding || !self.process.is_ready()).then_some(Reply::Refused)
             })
+    }
+
+    /// Returns a redirect once this server has heard of another server's epoch that is after both
+    /// `known_route` and its own replica. It may be unable to read that far in the log.
+    pub async fn wait_for_redirect(
+        &self,
+        tenant: &TenantName,
+        known_route: Option<&Route>,
+    ) -> Reply {
+        loop {
+            tokio::time::sleep(ROUTE_CHECK_INTERVAL).await;
+            if let Some(Reply::Route(route)) = self.find_redirect(tenant, known_route)
+                && let Some(replica) = self.replicas.find_replica(tenant)
+                && replica.log.get_position().epoch < route.position.epoch
+            {
+                return Reply::Route(route);
+            }
+        }
     }
 
     /// Runs a request that any server may answer, and refuses it if this one stops or is cut off from the store.

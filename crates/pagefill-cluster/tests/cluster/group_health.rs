@@ -21,7 +21,7 @@ impl Cluster {
         log.await.unwrap()
     }
 
-    async fn read_log_state(&self) -> LogState {
+    pub async fn read_log_state(&self) -> LogState {
         self.open_log().await.lock_head().state.clone()
     }
 
@@ -64,7 +64,7 @@ impl Cluster {
     }
 
     /// Like `crash_servers`, but calls to the servers fail at once.
-    fn kill_servers(&self, indexes: &[usize]) {
+    pub fn kill_servers(&self, indexes: &[usize]) {
         self.crash_servers(indexes);
         for &index in indexes {
             (self.network.nodes.lock()).remove(&self.processes[index].address);
@@ -416,8 +416,8 @@ async fn idle_group_is_replaced_if_its_owner_dies_just_after_its_takeover() {
 
 #[tokio::test(start_paused = true)]
 async fn owner_without_store_writes_is_replaced_in_the_documented_time() {
-    // The manual's 11 s, on a clock that is 5% slow.
-    const MAX_WAIT: Duration = Duration::from_millis(10_450);
+    // The manual's 7 s, on a clock that is 5% slow.
+    const MAX_WAIT: Duration = Duration::from_millis(6_650);
     for phase_ms in [0, 125, 250, 375] {
         let cluster = Cluster::start(3, Durability::Bucket).await;
         let [owner, standby, _] = cluster.get_group(0).await;

@@ -25,6 +25,7 @@ mod detection;
 mod disk_faults;
 mod group_commit;
 mod group_health;
+mod group_repair;
 mod handover;
 mod idle_closure;
 mod idle_tenant;

@@ -117,21 +117,24 @@ impl StoreAccess {
         &self,
         replica: &Replica,
     ) -> Option<NodeIdentity> {
-        let (tenant, successor) = (
-            &replica.tenant,
-            self.find_writable_successor(replica, None).await?,
-        );
-        for check_index in 0..CHECK_COUNT {
-            let next_check = Instant::now() + CHECK_INTERVAL / 2;
-            if (check_index > 0 && !self.can_peer_write(tenant, &successor).await)
-                || !self.lacks_prefix_access(replica, &successor).await
-                || !replica.is_stalled()
-            {
-                return None;
+        let (mut last_successor, mut check_count) = (None, 0);
+        while replica.is_waiting_for_store() {
+            if check_count >= CHECK_COUNT && replica.is_stalled() {
+                return last_successor;
             }
+            let next_check = Instant::now() + CHECK_INTERVAL / 2;
+            // A peer's refusal says nothing against this server's earlier failures.
+            let successor = match last_successor {
+                Some(peer) if self.can_peer_write(&replica.tenant, &peer).await => peer,
+                _ => self.find_writable_successor(replica, None).await?,
+            };
+            if !self.lacks_prefix_access(replica, &successor).await {
+                break;
+            }
+            (last_successor, check_count) = (Some(successor), check_count + 1);
             sleep_until(next_check).await;
         }
-        Some(successor)
+        None
     }
 
     /// Returns whether `peer` can store a large commit.
@@ -142,14 +145,14 @@ impl StoreAccess {
             && matches!(self.peers.call_live(peer, request).await, Ok(Reply::Done))
     }
 
-    /// Returns whether commits wait for an upload, and this server's writes fail below `layers/` but
+    /// Returns whether writes wait for a layer, and this server's writes fail below `layers/` but
     /// not below `log/`. A busy link or an outage would delay both.
     async fn lacks_layer_access(&self, replica: &Replica) -> bool {
         let (store, tenant) = (&self.process.bucket_lease.probe_store, &replica.tenant);
-        (replica.get_owner()).is_some_and(|owner| owner.commits.lock().has_pending_upload)
+        replica.is_waiting_for_layer()
             && !probe_layer_write(store, tenant, OWNER_PROBE_TIMEOUT).await
             && probe_write(store, tenant, OWNER_PROBE_TIMEOUT).await
-            && replica.is_stalled()
+            && replica.is_waiting_for_layer()
     }
 
     /// Like `find_successor_with_prefix`, if this server lacks access only to the tenant's `layers/`.
