@@ -1,6 +1,7 @@
 //! Decides what else to fetch when a live connection misses a page.
 
 use std::{
+    collections::BTreeSet,
     ops::AddAssign,
     sync::{
         Arc,
@@ -28,9 +29,9 @@ const MAX_SCAN_COUNT: usize = 8;
 /// A pass that ends before its request does fetches only this many pages at first. If the request
 /// needs them all, it is a scan of scattered pages, for which a download may be cheaper.
 const PROBE_PAGE_COUNT: usize = 384;
-const MAX_PROBE_COUNT: u32 = 2;
-/// How many pages such a scan is expected to need.
-const SCATTERED_SCAN_PAGE_COUNT: usize = 16_384;
+const MAX_PROBE_COUNT: u32 = 4;
+/// How many more pages such a scan is expected to need, if the next pass does not reach its end either.
+const SCATTERED_SCAN_PAGE_COUNT: usize = 12_000;
 
 /// Explains where the time of a request went.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,9 +71,7 @@ pub(crate) struct MissResolver {
     unpredicted_count: u32,
     probe_count: u32,
     /// The predicted pages that the latest probe has left out.
-    deferred_pages: Vec<PageNumber>,
-    /// Whether the download counts `SCATTERED_SCAN_PAGE_COUNT`, which no pass has checked yet.
-    has_unchecked_estimate: bool,
+    deferred_pages: BTreeSet<PageNumber>,
     read_ahead_bytes: u64,
     runs: MissRuns,
     scans: Vec<Scan>,
@@ -98,8 +97,7 @@ impl MissResolver {
             budget: Budget::INITIAL,
             unpredicted_count: 0,
             probe_count: 0,
-            deferred_pages: Vec::new(),
-            has_unchecked_estimate: false,
+            deferred_pages: BTreeSet::new(),
             read_ahead_bytes: 0,
             runs: MissRuns::default(),
             scans: Vec::new(),
@@ -198,26 +196,7 @@ impl MissResolver {
             }
             plan.siblings = siblings;
         }
-        let has_unchecked_estimate = std::mem::take(&mut self.has_unchecked_estimate);
         if self.download.is_on_schedule() {
-            // This pass runs beside the download. If it finds all pages, their number decides again.
-            let workload = self.workload.as_ref().filter(|_| has_unchecked_estimate);
-            plan.misses = workload
-                .map(|workload| self.run_ahead.speculate(workload, Budget::BESIDE_DOWNLOAD))
-                .filter(|misses| misses.is_complete() && misses.predicts_tree_page(page_number));
-            if plan.misses.is_some() {
-                self.download = RegionDownload::new(self.volume.clone());
-            }
-            return plan;
-        }
-        if self.deferred_pages.contains(&page_number) {
-            (self.probe_count, self.has_unchecked_estimate) = (MAX_PROBE_COUNT, true);
-            self.download.add_page_count(SCATTERED_SCAN_PAGE_COUNT);
-            plan.misses = Some(PredictedMisses {
-                tree_pages: std::mem::take(&mut self.deferred_pages),
-                is_over_miss_budget: true,
-                ..PredictedMisses::default()
-            });
             return plan;
         }
         let misses = plan.misses.insert(self.find_misses(page_number));
@@ -235,27 +214,32 @@ impl MissResolver {
     }
 
     fn find_misses(&mut self, page_number: PageNumber) -> PredictedMisses {
-        let should_speculate =
+        let is_probe_consumed = self.deferred_pages.contains(&page_number);
+        if is_probe_consumed {
+            self.deferred_pages.clear();
+            (self.probe_count, self.budget) = (MAX_PROBE_COUNT, Budget::BEFORE_DOWNLOAD);
+        }
+        let should_speculate = is_probe_consumed ||
             self.unpredicted_count == 0 || self.unpredicted_count.is_power_of_two();
         let mut misses = match self.workload.as_ref().filter(|_| should_speculate) {
             Some(workload) => self.run_ahead.speculate(workload, self.budget),
             None => PredictedMisses::default(),
         };
-        self.budget = self.budget.grow(&misses);
-        let is_predicted =
-            misses.predicts_tree_page(page_number) || misses.other_pages.contains_key(&page_number);
-        self.unpredicted_count = if is_predicted {
+        self.unpredicted_count = if misses.predicts_page(page_number) {
             0
         } else {
             self.unpredicted_count + 1
         };
-        if !misses.is_complete()
-            && misses.tree_pages.len() > PROBE_PAGE_COUNT
-            && self.probe_count < MAX_PROBE_COUNT
-        {
+        let is_unbounded = !misses.is_complete() && misses.ordered_pages.len() > PROBE_PAGE_COUNT;
+        if is_unbounded && self.probe_count < MAX_PROBE_COUNT {
             self.probe_count += 1;
-            self.deferred_pages = misses.tree_pages.split_off(PROBE_PAGE_COUNT);
+            self.deferred_pages = misses.split_off(PROBE_PAGE_COUNT);
+            return misses;
         }
+        if is_unbounded && is_probe_consumed {
+            self.download.add_page_count(SCATTERED_SCAN_PAGE_COUNT);
+        }
+        self.budget = self.budget.grow(&misses);
         misses
     }
 

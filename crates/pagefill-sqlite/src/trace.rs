@@ -55,8 +55,8 @@ impl Budget {
         miss_cost: 256,
         step_count: 8000,
     };
-    /// Finds as many pages as cost the same as a typical download, in less time than that takes.
-    pub const BESIDE_DOWNLOAD: Self = Self {
+    /// Finds about as many scattered pages as take the time of a download of 1 GB.
+    pub const BEFORE_DOWNLOAD: Self = Self {
         miss_cost: 6144,
         step_count: 72_000,
     };
@@ -100,6 +100,8 @@ pub(crate) struct PredictedMisses {
     pub siblings: BTreeMap<PageNumber, Vec<PageNumber>>,
     /// Overflow and freelist pages, each with how to fetch it.
     pub other_pages: BTreeMap<PageNumber, FetchOptions>,
+    /// The pages of both kinds, in the order of their misses.
+    pub ordered_pages: Vec<PageNumber>,
     /// Those of `tree_pages` whose sketches are current, and show every page that is needed after them.
     pub sketched_pages: BTreeSet<PageNumber>,
     /// The steps to missing pages, and from outlines.
@@ -119,6 +121,19 @@ impl PredictedMisses {
                 .chain(self.other_pages.keys())
                 .copied(),
         )
+    }
+
+    /// Removes and returns the pages that were missed after the first `page_count`.
+    pub fn split_off(&mut self, page_count: usize) -> BTreeSet<PageNumber> {
+        let later_pages = BTreeSet::from_iter(self.ordered_pages.split_off(page_count));
+        self.tree_pages.retain(|page| !later_pages.contains(page));
+        (self.other_pages).retain(|page, _| !later_pages.contains(page));
+        later_pages
+    }
+
+    /// Returns whether the page is a missed one of either kind, or a sibling.
+    pub fn predicts_page(&self, page_number: PageNumber) -> bool {
+        self.predicts_tree_page(page_number) || self.other_pages.contains_key(&page_number)
     }
 
     pub fn predicts_tree_page(&self, page_number: PageNumber) -> bool {
@@ -282,6 +297,7 @@ impl Trace {
     fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
         if self.missed_pages.insert(page_number) {
             self.step_count_after_miss = Some(0);
+            self.misses.ordered_pages.push(page_number);
             match is_tree_page {
                 true => self.misses.tree_pages.push(page_number),
                 false => {

@@ -33,6 +33,8 @@ use crate::{
 
 /// The round trips in which a download plans its reads and opens the store's window.
 const STARTUP_ROUND_TRIP_COUNT: u64 = 24;
+/// The round trips after its end that are left to single misses. A pass would repeat the whole request.
+const FINAL_ROUND_TRIP_COUNT: u64 = 8;
 const MAX_SAMPLE_COUNT: usize = 256;
 /// A miss this close to a recent one probably belongs to the same chain, freelist or tree.
 const NEARBY_BYTES: u64 = 4 << 20;
@@ -67,6 +69,8 @@ pub struct RegionDownload {
     regions: Regions<LayerId>,
     /// The round trips and the copied bytes when the download last had nothing to do.
     idle_mark: (u64, u64),
+    /// The round trips until the last miss that a running download has covered.
+    covered_round_trip_count: Option<u64>,
     task: Option<DownloadTask>,
 }
 
@@ -78,6 +82,7 @@ impl RegionDownload {
             samples: Vec::new(),
             regions: Regions::new(),
             idle_mark: (0, 0),
+            covered_round_trip_count: None,
             task: None,
         }
     }
@@ -87,13 +92,16 @@ impl RegionDownload {
         (progress.pending_count.load(Relaxed) > 0).then_some(progress)
     }
 
-    /// Returns whether a download is running, and is fast enough that no other read-ahead is worthwhile.
+    /// Returns whether a download is so fast, or has ended so recently, that no other read-ahead is worthwhile.
     pub fn is_on_schedule(&self) -> bool {
-        self.find_active_progress().is_some_and(|progress| {
-            let copied_bytes = progress.copied_bytes.load(Relaxed) - self.idle_mark.1;
-            self.cost.round_trip_count - self.idle_mark.0
-                <= STARTUP_ROUND_TRIP_COUNT + copied_bytes / SUSTAINED_BYTES_PER_ROUND_TRIP
-        })
+        let has_just_ended = (self.covered_round_trip_count)
+            .is_some_and(|count| self.cost.round_trip_count <= count + FINAL_ROUND_TRIP_COUNT);
+        self.find_active_progress()
+            .map_or(has_just_ended, |progress| {
+                let copied_bytes = progress.copied_bytes.load(Relaxed) - self.idle_mark.1;
+                self.cost.round_trip_count - self.idle_mark.0
+                    <= STARTUP_ROUND_TRIP_COUNT + copied_bytes / SUSTAINED_BYTES_PER_ROUND_TRIP
+            })
     }
 
     /// Returns whether `page_number` is stored near one of the latest misses.
@@ -141,7 +149,11 @@ impl RegionDownload {
         let uncovered_pages = new_samples
             .iter()
             .filter(|page| self.samples.contains(page));
-        2 * uncovered_pages.count() < new_samples.len()
+        let is_covered = 2 * uncovered_pages.count() < new_samples.len();
+        if is_covered && self.find_active_progress().is_some() {
+            self.covered_round_trip_count = Some(self.cost.round_trip_count);
+        }
+        is_covered
     }
 
     /// Downloads the surroundings of the missed pages at `offsets`, if their cost allows it.
