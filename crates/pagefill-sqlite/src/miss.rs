@@ -219,8 +219,9 @@ impl MissResolver {
             self.deferred_pages.clear();
             (self.probe_count, self.budget) = (MAX_PROBE_COUNT, Budget::BEFORE_DOWNLOAD);
         }
-        let should_speculate = is_probe_consumed ||
-            self.unpredicted_count == 0 || self.unpredicted_count.is_power_of_two();
+        let should_speculate = is_probe_consumed
+            || self.unpredicted_count == 0
+            || self.unpredicted_count.is_power_of_two();
         let mut misses = match self.workload.as_ref().filter(|_| should_speculate) {
             Some(workload) => self.run_ahead.speculate(workload, self.budget),
             None => PredictedMisses::default(),
