@@ -18,6 +18,8 @@ pub const OPAQUE_KEY_RETENTION_MS: u64 = 630_000;
 const MAX_OPAQUE_KEY_COUNT: usize = 1_000_000;
 /// Older responses are read from their archive.
 const MAX_OPAQUE_RESPONSE_BYTES: usize = 4 << 20;
+/// Replaces that limit after `TIMED_KEY_RETENTION_MS`, as a server may have a thousand idle tenants.
+const MAX_OLD_OPAQUE_RESPONSE_BYTES: usize = 128 << 10;
 /// Longer than a failover takes. An older key is searched for in the log.
 const TIMED_KEY_RETENTION_MS: u64 = 10_000;
 const MAX_TIMED_KEY_COUNT: usize = 1 << 18;
@@ -316,10 +318,12 @@ impl KeyHistory {
         (self.timed_keys).remove_responses(MAX_TIMED_RESPONSE_BYTES, |_| true);
         for queue in [&mut self.opaque_keys, &mut self.archived_keys] {
             queue.remove_keys(|_, key| get_age(key) > OPAQUE_KEY_RETENTION_MS);
+            let is_archived = |key: &ArchivedKey| key.position < archived_position;
+            queue.remove_responses(MAX_OPAQUE_RESPONSE_BYTES, is_archived);
+            queue.remove_responses(MAX_OLD_OPAQUE_RESPONSE_BYTES, |key| {
+                is_archived(key) && get_age(key) > TIMED_KEY_RETENTION_MS
+            });
         }
-        (self.opaque_keys).remove_responses(MAX_OPAQUE_RESPONSE_BYTES, |key| {
-            key.position < archived_position
-        });
         (self.gap)
             .take_if(|(_, time_ms)| now_ms.saturating_sub(*time_ms) > OPAQUE_KEY_RETENTION_MS);
     }

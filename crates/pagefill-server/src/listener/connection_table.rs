@@ -22,6 +22,8 @@ use tokio::time::{Instant, timeout};
 
 /// Clients may have all descriptors but half, or this many.
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
+/// Bounds the memory of their buffers under a high limit on descriptors.
+const MAX_CONNECTION_COUNT: u64 = 100_000;
 /// One scan of the table evicts this fraction of it, so that a new connection costs constant time.
 const EVICTION_DIVISOR: usize = 64;
 /// An evicted connection closes at its next read or write. After this long without one, others are evicted.
@@ -40,7 +42,8 @@ tokio::task_local! {
 /// Returns the limit on client connections that the process's limit on descriptors allows.
 pub(super) fn compute_max_connection_count() -> usize {
     let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (descriptor_count - (descriptor_count / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT)) as usize
+    let reserved_count = (descriptor_count / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT);
+    (descriptor_count - reserved_count).min(MAX_CONNECTION_COUNT) as usize
 }
 
 /// What decides whether a connection is evicted.

@@ -115,3 +115,24 @@ async fn keys_with_large_responses_are_loaded_without_them() {
     let response = log.read_key_response(create_key(1), position).await;
     assert!(KeyOutcome::decode(&response.unwrap().unwrap()).unwrap() == outcome);
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_response_leaves_memory_once_it_is_archived() {
+    let mut owner = Owner::create(DAY).await;
+    let mut body = vec![0; 1 << 20];
+    fastrand::Rng::with_seed(1).fill(&mut body);
+    let record = KEY.create_record(&KeyOutcome::Response(body.into()));
+    owner.commit_idempotency_record(record).await;
+    let has_response_after = |delay_ms: u64| {
+        let mut head = owner.log.lock_head();
+        head.remove_expired_idempotency_records(owner.store.get_unix_time_ms() + delay_ms);
+        let KeyLookup::Found { response, .. } = head.keys.look_up_key(&KEY, &head.state) else {
+            panic!("the key must be known")
+        };
+        response.is_some()
+    };
+    assert!(has_response_after(20_000));
+    owner.compact(CompactionGoal::Tail).await;
+    assert!(has_response_after(0));
+    assert!(!has_response_after(20_000));
+}
