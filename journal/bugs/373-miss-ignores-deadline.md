@@ -8,4 +8,4 @@
 - **Fix:** the file checks the statement's timeout, the request's deadline, its caller and `cancel` before each wait for a page, every 100 ms during it, and at every 512th read of a local page. A stop is a failed read, so the rules of `journal/connection-reuse.md` decide what the connection may still do.
 - **Test:** `crates/pagefill-sqlite/tests/run_ahead/stops.rs`.
 - **Cost:** one timer for each wait. A query that is stopped in a read, 1 s after its timeout, ends its transaction; one that the progress callback stops does not.
-- **Limits:** a new connection that waits for the pages of the schema has no statement yet, and waits up to the store's timeout. A `COMMIT` or a `VACUUM` obeys `cancel` and the request's deadline in a wait, but not the statement's timeout.
+- **Limits:** the opening of a connection, a `COMMIT` and a `VACUUM` obey the request's deadline and its caller in a wait, but no statement's timeout.

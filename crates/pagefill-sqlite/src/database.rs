@@ -338,16 +338,25 @@ impl Database {
 
     /// Returns an idle connection or opens one, which may block on a missing schema page.
     pub fn acquire_connection(&self) -> Result<Connection, FileError> {
+        self.acquire_paced_connection(None)
+    }
+
+    /// Like `acquire_connection`, but stops waiting for a page once `pacer` is stopped.
+    pub fn acquire_paced_connection(
+        &self,
+        pacer: Option<Arc<dyn Pacer>>,
+    ) -> Result<Connection, FileError> {
         if let Some(connection) = self.take_idle_connection() {
             return Ok(connection);
         }
         self.has_connection.store(true, Relaxed);
-        self.create_connection(self.options.max_transaction_bytes)
+        self.create_connection(self.options.max_transaction_bytes, pacer)
     }
 
     pub(crate) fn create_connection(
         &self,
         max_transaction_bytes: u64,
+        pacer: Option<Arc<dyn Pacer>>,
     ) -> Result<Connection, FileError> {
         let _scope = TenantScope::enter(self.volume.get_tenant());
         // A tenant over its share needs a connection to drop an object, or to get SQLITE_NOMEM.
@@ -360,6 +369,7 @@ impl Database {
             max_transaction_bytes,
             self.published_snapshot.clone(),
         )));
+        file.lock().pacer = pacer;
         let take_failure = {
             let file = file.clone();
             Box::new(move || file.lock().take_failure())
@@ -380,6 +390,7 @@ impl Database {
             // If SQLite has ignored a failed read of the statistics, the file fails this read too.
             session.load_schema().map(|()| session)
         });
+        file.lock().pacer = None;
         match session {
             Ok(session) => Ok(Connection {
                 session: session.into(),

@@ -27,7 +27,7 @@ impl Database {
         let verifier = idle_verifier.or_else(|| {
             // Opening it reads the schema. Its changes must fit in SQLite's cache.
             let mut connection = (!inline::deny_blocking())
-                .then(|| self.create_connection(0))?
+                .then(|| self.create_connection(0, None))?
                 .ok()?;
             Some(VerifierConnection {
                 verifier: Verifier::install(&mut connection.session).ok()?,

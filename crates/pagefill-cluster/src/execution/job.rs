@@ -12,7 +12,7 @@ use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
 use pagefill_runtime::inline::InlineAbort;
 use pagefill_sql::{Access, Intent, has_schema_change};
-use pagefill_sqlite::{MissStatistics, Workload, WriteGuard};
+use pagefill_sqlite::{FileError, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::{run_blocking, run_blocking_with_priority};
 use parking_lot::Mutex;
 use tokio::{
@@ -178,7 +178,15 @@ impl Job {
         let (mut connection, execution, row_counts) = loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
-                None => database.acquire_connection()?.into(),
+                None => {
+                    let pacer = self.slicer.clone().map(|slicer| slicer as _);
+                    match database.acquire_paced_connection(pacer) {
+                        Err(FileError::Aborted) if self.slicer.is_some() => {
+                            return Err(report_missed_deadline());
+                        }
+                        connection => connection?.into(),
+                    }
+                }
             };
             connection.session.set_counters(self.baton.counters);
             connection.session.enable_row_encoding();

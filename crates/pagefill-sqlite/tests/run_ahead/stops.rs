@@ -6,7 +6,9 @@ use std::{
 };
 
 use pagefill_sql::{CANCELLATION_CAUSE, Pacer, PageAccess};
-use pagefill_sqlite::Connection;
+use pagefill_sqlite::{Connection, FileError};
+use pagefill_storage::{Log, TenantBucket};
+use pagefill_store::Priority;
 
 use crate::*;
 
@@ -115,4 +117,29 @@ async fn cancellation_ends_the_drop_of_a_local_table() {
     .await;
     let read_count = pacer.read_count.load(Relaxed);
     assert!(read_count < 1000, "the statement read {read_count} pages");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_ends_the_wait_for_the_schema() {
+    let create_view = |index| {
+        let mut rng = fastrand::Rng::with_seed(index);
+        let literal = String::from_iter((0..100_000).map(|_| rng.alphanumeric()));
+        format!("CREATE VIEW v{index} AS SELECT '{literal}';")
+    };
+    let fixture = Fixture::new(&String::from_iter((0..100).map(create_view))).await;
+    let bucket = TenantBucket::new(&fixture.store, &"shop".parse().unwrap());
+    let log = Log::open(bucket, Priority::Urgent).await.unwrap();
+    let directory = tempfile::tempdir_in(&fixture.directory).unwrap().keep();
+    let volume = Volume::open(directory, log.into(), Arc::default()).await;
+    let database = create_database(volume.unwrap(), false);
+    fixture.backend.stall_next_ranges(usize::MAX);
+    let pacer = Arc::<CancellingPacer>::default();
+    let shared_pacer = pacer.clone();
+    let open = run_blocking(move || database.acquire_paced_connection(Some(shared_pacer)).err());
+    let cancel = async {
+        fixture.backend.wait_for_ranges(1).await;
+        pacer.is_cancelled.store(true, Relaxed);
+    };
+    let (error, ()) = tokio::join!(open, cancel);
+    assert!(matches!(error, Some(FileError::Cancelled)), "{error:?}");
 }
