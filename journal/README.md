@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Opening a tenant from the bucket](cold-open.md)
 - [A burst of opens on several servers](open-bursts.md)
 - [Knowing the route before the failure](routing.md)
+- [Fetching pages before the verdict](early-hedges.md)
 
 ## The store and the fill
 

@@ -20,6 +20,7 @@ Only `refused_client_requests_total` has a series for each tenant.
 | `cancelled_misses_total` | Queued page reads that no request waited for any more |
 | `prediction_read_bytes_total`, `prediction_used_bytes_total` | A large difference: [predicted](../docs/architecture.md#the-profile) statements are not sent |
 | `majority_lease_lapses_total` | A steady rate: the store takes over 200 ms, so reads after a server's loss wait for it |
+| `client_suspicions_total` | A steady rate with `outcome` `false` or `false_after_work`: [clients' pings are late](early-hedges.md), although the owners are alive |
 | `reads_without_lease_total` | A steady rate: peers are slow, so reads ask the bucket |
 | `store_requests_total`, `store_throttled_total`, `store_timeouts_total`, `store_window_bytes` | The store's health and bill, by priority |
 

@@ -7,4 +7,4 @@
 - **Cause:** one ping made an advertised address trusted for every later connection.
 - **Fix:** each connection records the cluster that its peer has named on it. A request to a server that is no seed takes only such a connection, and pings on a new one first. Any other answer counts as a failed connect, so the request goes to the next server.
 - **Test:** `each_new_connection_must_show_the_cluster` in `crates/pagefill-client/src/routing/server.rs`.
-- **Cost:** one round trip for each new connection to a server that is no seed, also in a failover; not measured. An advertised URL that closes its connection after each response is not used.
+- **Cost:** one round trip for each new connection to a server that is no seed. After a silent loss it [overlaps detection](../early-hedges.md), and after a refused connection it does not. An advertised URL that closes its connection after each response is not used.

@@ -1,0 +1,49 @@
+# Fetching pages before the verdict
+
+## Problem
+At 600 servers the first store request left 122 / 912 ms (median / p99) after a rack's loss, against a target of 30 / 100. On 18 idle machines with round trips of 2 ms it left after 55 at the median. Every step of detection waited for the one before it, and each could meet a stall.
+
+## The steps in series
+Three servers and a driver had round trips of 20 ms between all of them (`tests/cases/support/links.py`), and a store of 55 ms. Each cell is one run: the time from the request to its first store request, and to its answer. An **idle** client has had no request for 50 s, and so has no socket, as most tenants of a fleet.
+
+| Fault, client | Request | `d613e2b9` | With early hedges |
+|---|---|---|---|
+| Silent, warm | Hot read | 197 | 136 |
+| | Cold read | 169; 237 | 103; 170 |
+| | `bucket` write | 167; 301 | 59; 257 |
+| | `replicated` write | 165; 372 | 59; 333 |
+| Silent, idle | Hot read | 236 | 133 |
+| | Cold read | 248; 331 | 107; 176 |
+| | `bucket` write | 248; 381 | 57; 235 |
+| | `replicated` write | 201; 417 | 57; 313 |
+| Refused, warm | Hot read | 69 | 67 |
+| | Cold read | 35; 105 | 36; 105 |
+| | `bucket` write | 47; 175 | 36; 183 |
+| | `replicated` write | 47; 196 | 36; 221 |
+| Refused, idle | Hot read | 128 | 107 |
+| | Cold read | 97; 171 | 76; 149 |
+| | `bucket` write | 100; 231 | 55; 204 |
+| | `replicated` write | 100; 249 | 55; 238 |
+
+A silent loss took 8.5 round trips, and 12 for an idle client: two until the ping, two until it was late, one to connect to the standby, one for the question, two for the standby's ping, two for a second connection and its proof of the cluster if the witness had answered first, and half of one for the copy. Now a read takes 5, and a write 3. Only the last half crosses the network; the rest are the client's timers. A killed server of real size is [silent at first](benchmark-failover.md#a-crash-is-silent-at-first).
+
+## Changes
+| Change | Saves, in round trips |
+|---|---|
+| A late ping makes the owner a suspect. The standby gets the read at once, and runs it beside its own ping and the witness's query | 4 |
+| Any other request is sent as a prefetch, without its key. The response is also the verdict | 4, for the pages |
+| The connection to the standby, and [its proof of the cluster](bugs/353-stale-route-sends-token-to-other-service.md), overlap the wait for the ping | 2 for an idle client |
+| A request that has no socket yet goes to the standby as its only copy | The verdict |
+| A write pings at once, if the tenant's last one took long enough to cause a ping anyway | 2 |
+| Any response can lower the estimate of the round trip, whose only sample may have met a stall | Not measured |
+
+A write gets a prefetch and not a copy, because the success of a first copy must be confirmed once a repeat has been sent, and a large response cannot be replayed. A false suspicion would then cost a round trip, or an error. The prefetch has a path of its own, as `0059abb1` would execute a request with an unknown header.
+
+Against servers of `0059abb1`, the new client's cold read took 114; 185 and its `bucket` write 136; 269. Those servers forward an early hedge to the owner. The old client is as fast against new servers as before.
+
+## False suspicions
+A live owner gets no hedge: the standby refuses it when its own ping is answered, and drops its work. For a while after that, neither the client nor the standby starts work for a suspicion of that server. So an overloaded owner gets only the standby's shared ping, and a takeover has the same conditions as before.
+
+## Not built
+- **A hedge of a read after one wait, without a ping.** It would save 3 ms and two round trips, but every slow or cold read of a healthy owner would start store reads on its standby. An idle client would gain only 4 ms, as its connection to the standby takes two round trips.
+- **Skipping the proof of the cluster.** No token or SQL may precede it. After a refused connection it is still in series.
