@@ -32,7 +32,7 @@ A silent loss took 8.5 round trips, and 12 for an idle client: two until the pin
 |---|---|
 | A late ping makes the owner a suspect. The standby gets the read at once, and runs it beside its own ping and the witness's query | 4 |
 | Any other request is sent as a prefetch, without its key. The response is also the verdict | 4, for the pages |
-| The connection to the standby, and [its proof of the cluster](bugs/353-stale-route-sends-token-to-other-service.md), overlap the wait for the ping | 2 for an idle client |
+| The connection to the standby, and [its proof of the cluster](bugs/353-stale-route-sends-token-elsewhere.md), overlap the wait for the ping | 2 for an idle client |
 | A request that has no socket yet goes to the standby as its only copy | The verdict |
 | A write pings at once, if the tenant's last one took long enough to cause a ping anyway | 2 |
 | Any response can lower the estimate of the round trip, whose only sample may have met a stall | Not measured |
