@@ -33,7 +33,7 @@ const MAX_BUSY_DELAY: Duration = Duration::from_millis(125);
 /// A server's delay is forgotten this long after its last answer to a ping.
 const BUSY_DELAY_VALIDITY: Duration = Duration::from_secs(3);
 /// After a late ping has been answered, the server is not suspected for this long. It can still fail.
-const FALSE_SUSPICION_BACKOFF: Duration = Duration::from_secs(1);
+const FALSE_SUSPICION_BACKOFF: Duration = Duration::from_millis(250);
 /// The questions about a suspect wait this long, so that a request's copy gets the standby's idle socket.
 const QUESTION_DELAY: Duration = Duration::from_millis(1);
 /// The further wait for a late ping if no member can be asked.

@@ -6,7 +6,7 @@ use pagefill_format::NodeIdentity;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const RETENTION: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_millis(250);
 
 /// The time of the last one, by incarnation.
 #[derive(Default)]
