@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use pagefill_format::Txid;
 use pagefill_hrana::{StreamRequest, StreamResult};
 use pagefill_runtime::inline::{InlineAbort, run_inline};
@@ -30,6 +31,7 @@ use crate::{
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
     run_ahead::RunAhead,
+    shared_prefetch::SharedPrefetches,
     temporary_file::forbid_large_files,
     trace::Budget,
     verification::VerifierConnection,
@@ -225,6 +227,7 @@ pub struct Database {
     pub(crate) idle_verifiers: Mutex<Vec<VerifierConnection>>,
     /// Whether a connection was opened since the pool was last left without one.
     has_connection: AtomicBool,
+    prefetches: SharedPrefetches,
     spare_permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
@@ -267,6 +270,7 @@ impl Database {
             idle_connections: Mutex::default(),
             idle_verifiers: Mutex::default(),
             has_connection: AtomicBool::new(false),
+            prefetches: SharedPrefetches::default(),
             spare_permit: Mutex::default(),
         })
     }
@@ -274,6 +278,12 @@ impl Database {
     /// Fetches the pages that `workload` is going to need, as far as run-ahead can tell. It takes no
     /// lock and needs no current state, so it can overlap a catch-up, a takeover or another writer.
     pub async fn prefetch(self: &Arc<Self>, workload: &Arc<Workload>) -> MissStatistics {
+        let state = (self.volume.get_generation(), self.volume.get_head_txid());
+        let prefetch: BoxFuture<_> = Box::pin(self.run_prefetch_rounds(workload));
+        self.prefetches.join_or_run(workload, state, prefetch).await
+    }
+
+    async fn run_prefetch_rounds(self: &Arc<Self>, workload: &Arc<Workload>) -> MissStatistics {
         let mut statistics = MissStatistics::default();
         // A stream that stays open would wait for a page with the write lock.
         let may_miss = workload.intent == Intent::ReadOnly

@@ -23,6 +23,7 @@ mod prediction;
 mod quota;
 mod round;
 mod run_ahead;
+mod shared_prefetch;
 mod sketch;
 mod stop_check;
 mod temporary_file;

@@ -4,19 +4,28 @@
 //! correct whether or not the owner lives. If it does, it gets no hedge, and the next suspicions of it
 //! start no work until a ping has confirmed them. So false ones add no load to a busy server, and little here.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use pagefill_format::{NodeIdentity, TenantName};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     error::RequestError,
-    message::{Reply, grant::Grant, workload::ParsedPipeline},
+    message::{
+        Reply,
+        grant::Grant,
+        workload::{ParsedPipeline, PipelineRequests},
+    },
     node::Node,
     replication::replica::Replica,
     transport::PING_TIMEOUT,
 };
+
+/// Bounds a prefetch whose request never arrives.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a client says about another server.
 #[derive(Clone, Copy, Debug)]
@@ -31,15 +40,17 @@ fn count_suspicion(outcome: &'static str) {
 }
 
 impl Node {
-    /// Returns the member `member_id`, unless the router already passes it over.
-    fn find_suspect(&self, member_id: u64) -> Option<NodeIdentity> {
-        let (members, peers) = (self.peers.registry.get_members(), &self.peers);
-        (members.iter())
-            .find(|member| member.incarnation == member_id)
-            .filter(|member| {
-                peers.get_unresponsive_duration(member) < peers.get_hedge_timeout(member)
-            })
-            .cloned()
+    fn find_member(&self, member_id: u64) -> Option<NodeIdentity> {
+        let members = self.peers.registry.get_members();
+        (members
+            .iter()
+            .find(|member| member.incarnation == member_id))
+        .cloned()
+    }
+
+    /// Returns whether the router already passes `suspect` over.
+    fn is_confirmed(&self, suspect: &NodeIdentity) -> bool {
+        self.peers.get_unresponsive_duration(suspect) >= self.peers.get_hedge_timeout(suspect)
     }
 
     /// Returns the replica of `tenant`, if this server is the standby of `suspect` and may start work for it early.
@@ -66,6 +77,23 @@ impl Node {
         });
     }
 
+    /// Starts to fetch the pages of `parsed`, if this server has the capacity.
+    fn spawn_prefetch(
+        &self,
+        replica: Arc<Replica>,
+        parsed: &ParsedPipeline,
+    ) -> Option<AbortOnDropHandle<()>> {
+        let workload = (replica.database.admits_optional_prefetch(&parsed.workload))
+            .then(|| parsed.workload.clone())?;
+        let byte_count = PipelineRequests::from(parsed).get_byte_count();
+        let permit = (self.executor.admission.admit_request(&replica, byte_count)).ok()?;
+        Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let prefetch = timeout(PREFETCH_TIMEOUT, replica.database.prefetch(&workload));
+            replica.closing.run_until_cancelled(prefetch).await;
+            drop(permit);
+        })))
+    }
+
     /// Returns whether the member `member_id` answers a ping before the router would pass it over.
     /// Meanwhile its standby fetches the pages of `parsed`, which it does not execute.
     pub async fn probe_with_prefetch(
@@ -74,25 +102,21 @@ impl Node {
         parsed: &ParsedPipeline,
         member_id: u64,
     ) -> bool {
-        let Some(suspect) = self.find_suspect(member_id) else {
+        let Some(suspect) = self.find_member(member_id) else {
             return false;
         };
+        let prefetch = (self.find_standby_replica(tenant, &suspect))
+            .and_then(|replica| self.spawn_prefetch(replica, parsed));
         let probe = (self.peers).probe(&suspect, self.peers.get_hedge_timeout(&suspect));
-        let replica = self.find_standby_replica(tenant, &suspect);
-        let load = match &replica {
-            Some(replica) => {
-                (replica
-                    .overlap_prefetch(Some(&parsed.workload), probe)
-                    .boxed())
-                .await
-            }
-            None => probe.await,
-        };
-        match load {
-            Some(_) => self.refute_suspicion(&suspect, replica.is_some()),
-            None => count_suspicion("confirmed"),
+        let is_alive = !self.is_confirmed(&suspect) && probe.await.is_some();
+        if is_alive {
+            self.refute_suspicion(&suspect, prefetch.is_some());
+        } else {
+            count_suspicion("confirmed");
+            // The request's own prefetches join it, during the takeover and after it.
+            drop(prefetch.map(AbortOnDropHandle::detach));
         }
-        load.is_some()
+        is_alive
     }
 
     /// Like `execute_parsed`. Returns `None` for a hedge whose suspect is alive.
@@ -106,11 +130,12 @@ impl Node {
             is_hedge,
         }: Suspicion,
     ) -> Result<Option<Bytes>, RequestError> {
-        let suspect = (self.find_suspect(member_id)).filter(|suspect| {
-            parsed.is_plain_read() && self.find_standby_replica(tenant, suspect).is_some()
-        });
+        let suspect = (self.find_member(member_id)).filter(|member| !self.is_confirmed(member));
+        let Some(suspect) = suspect else {
+            return (self.execute_parsed(tenant, parsed, grant).boxed().await).map(Some);
+        };
         let (mut is_alive, mut needs_owner) = (false, false);
-        if let Some(suspect) = suspect {
+        if parsed.is_plain_read() && self.find_standby_replica(tenant, &suspect).is_some() {
             let read = self.read_locally(tenant, parsed, grant, self.routes.get_route(tenant));
             tokio::select! {
                 biased;
