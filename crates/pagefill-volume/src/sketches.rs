@@ -34,18 +34,33 @@ struct Candidate {
     layer_index: usize,
     root: PageNumber,
     byte_count: u64,
-    /// The tree's reads for each byte. Zero for a tree that the tenant has not used.
-    density: f64,
+    /// Zero for a tree that the tenant has not used.
+    use_count: u64,
+    is_local: bool,
 }
 
 /// Returns the layer indexes and roots of those that fit. `candidates` are in the order of their
 /// layers, and then in that which the schema suggests.
-fn choose_trees(mut candidates: Vec<Candidate>, budget_bytes: u64) -> Vec<(usize, PageNumber)> {
-    let has_traffic = candidates.iter().any(|candidate| candidate.density > 0.0);
-    candidates.sort_by(|left, right| right.density.total_cmp(&left.density));
+fn choose_trees(candidates: Vec<Candidate>, budget_bytes: u64) -> Vec<(usize, PageNumber)> {
+    let has_traffic = candidates.iter().any(|candidate| candidate.use_count > 0);
+    let mut first_densities = BTreeMap::new();
+    let add_density = |candidate: Candidate| {
+        let density = match first_densities.entry(candidate.root) {
+            Entry::Occupied(entry) => entry.get() * UPDATE_WEIGHT_FACTOR,
+            Entry::Vacant(entry) => {
+                *entry.insert(candidate.use_count as f64 / candidate.byte_count.max(1) as f64)
+            }
+        };
+        match candidate.is_local {
+            true => (density * LOCAL_WEIGHT_FACTOR, candidate),
+            false => (density, candidate),
+        }
+    };
+    let mut candidates = Vec::from_iter(candidates.into_iter().map(add_density));
+    candidates.sort_by(|(left, _), (right, _)| right.total_cmp(left));
     let mut total_bytes = 0u64;
-    let take_budget = |candidate: Candidate| {
-        let percent = match has_traffic && candidate.density == 0.0 {
+    let take_budget = |(_, candidate): (f64, Candidate)| {
+        let percent = match has_traffic && candidate.use_count == 0 {
             true => UNUSED_BUDGET_PERCENT,
             false => MAX_BUDGET_PERCENT,
         };
@@ -68,29 +83,16 @@ impl Volume {
 
     fn list_sketch_candidates(&self, stack: &LayerStack) -> Vec<Candidate> {
         let trees = self.list_tree_usage().into_iter();
-        let use_counts = BTreeMap::from_iter(trees.map(|tree| (tree.root, tree.use_count as f64)));
-        let (mut candidates, mut first_densities) = (Vec::new(), BTreeMap::new());
+        let use_counts = BTreeMap::from_iter(trees.map(|tree| (tree.root, tree.use_count)));
+        let mut candidates = Vec::new();
         for (layer_index, layer) in stack.layers.iter().enumerate() {
-            for tree in layer.iter_sketched_trees() {
-                let (root, byte_count) = (tree.root, tree.get_length());
-                let density = match first_densities.entry(root) {
-                    Entry::Occupied(entry) => entry.get() * UPDATE_WEIGHT_FACTOR,
-                    Entry::Vacant(entry) => {
-                        let use_count = use_counts.get(&root).copied().unwrap_or(0.0);
-                        *entry.insert(use_count / byte_count.max(1) as f64)
-                    }
-                };
-                let factor = match layer.has_local_sketches(root) {
-                    true => LOCAL_WEIGHT_FACTOR,
-                    false => 1.0,
-                };
-                candidates.push(Candidate {
-                    layer_index,
-                    root,
-                    byte_count,
-                    density: density * factor,
-                });
-            }
+            candidates.extend(layer.iter_sketched_trees().map(|tree| Candidate {
+                layer_index,
+                root: tree.root,
+                byte_count: tree.get_length(),
+                use_count: use_counts.get(&tree.root).copied().unwrap_or(0),
+                is_local: layer.has_local_sketches(tree.root),
+            }));
         }
         candidates
     }
@@ -158,21 +160,41 @@ impl Volume {
 mod tests {
     use super::*;
 
+    /// Each tree is its layer's index, its root, its bytes and its reads.
+    fn choose_sorted(
+        trees: impl IntoIterator<Item = (usize, PageNumber, u64, u64)>,
+    ) -> Vec<(usize, PageNumber)> {
+        let create_candidate = |(layer_index, root, byte_count, use_count)| Candidate {
+            layer_index,
+            root,
+            byte_count,
+            use_count,
+            is_local: false,
+        };
+        let mut chosen = choose_trees(trees.into_iter().map(create_candidate).collect(), 100);
+        chosen.sort_unstable();
+        chosen
+    }
+
     #[test]
     fn used_trees_come_first_and_leave_less_for_the_others() {
-        let choose = |weights: [f64; 4]| {
-            let trees = (2..).zip([30, 30, 45, 5]).zip(weights);
-            let candidates = trees.map(|((root, byte_count), weight)| Candidate {
-                layer_index: 0,
-                root,
-                byte_count,
-                density: weight / byte_count as f64,
-            });
-            let trees = choose_trees(candidates.collect(), 100).into_iter();
-            Vec::from_iter(BTreeSet::from_iter(trees.map(|(_, root)| root)))
+        let choose = |use_counts: [u64; 4]| {
+            let trees = (2..).zip([30, 30, 45, 5]).zip(use_counts);
+            let trees =
+                trees.map(|((root, byte_count), use_count)| (0, root, byte_count, use_count));
+            Vec::from_iter(choose_sorted(trees).into_iter().map(|(_, root)| root))
         };
-        assert_eq!(choose([0.0; 4]), [2, 3, 5]);
-        assert_eq!(choose([0.0, 1.0, 0.0, 0.0]), [3, 5]);
-        assert_eq!(choose([0.0, 1.0, 9.0, 0.0]), [4]);
+        assert_eq!(choose([0; 4]), [2, 3, 5]);
+        assert_eq!(choose([0, 1, 0, 0]), [3, 5]);
+        assert_eq!(choose([0, 1, 9, 0]), [4]);
+    }
+
+    #[test]
+    fn updates_of_one_tree_do_not_displace_another_tree() {
+        for use_count in [0, 1] {
+            let trees = [(0, 2, 30), (0, 3, 30), (1, 2, 20), (2, 2, 5)];
+            let trees = trees.map(|(index, root, byte_count)| (index, root, byte_count, use_count));
+            assert_eq!(choose_sorted(trees), [(0, 2), (0, 3), (2, 2)]);
+        }
     }
 }

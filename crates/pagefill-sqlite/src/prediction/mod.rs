@@ -272,6 +272,8 @@ impl Predictor {
                 self.start_successors(&prediction, std::mem::take(&mut misses.rows), depth);
                 break;
             }
+            // Another pass would find no page, so it serves only to read the true rows.
+            let is_last_round = !misses.may_have_dependents() && workload.predicted_row_count == 0;
             if !misses.may_have_dependents() {
                 // A sketch has the true integer keys of its rows, but only a part of a long string.
                 let values = misses.rows.iter_mut().flatten();
@@ -292,10 +294,9 @@ impl Predictor {
             (self.state.lock().budget.charge_statement(hash, byte_count)).then_some(())?;
             tracing::trace!(tenant = %volume.get_tenant(), shape_id = prediction.shape_id, depth, byte_count, "predicted statement");
             self.hit_count.store(0, Relaxed);
-            self.run_ahead
-                .fetch_round(None, misses)
-                .await
-                .then_some(())?;
+            if !self.run_ahead.fetch_round(None, misses).await || is_last_round {
+                break;
+            }
         }
         Some(())
     }
