@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When a standby takes over](takeover-timeout.md)
 - [The round trips of a takeover](takeover-round-trips.md)
 - [Leaf sketches](leaf-sketches.md)
+- [Fabricated values](fabricated-values.md)
 - [Choosing a standby's pages by measured benefit](standby-selection.md)
 - [Running ahead across requests](statement-prediction.md)
 - [Reloading standbys after a rack loss](standby-reload.md)

@@ -21,7 +21,7 @@ The small preset, at 21 to 37% of the servers' CPU. Times are in ms, as median /
 | Search: 7 and 13 samples | 162 / 248 | 134 / 281 |
 | ORM page: 14 and 18 samples | 316 / 1,166 | 478 / 1,067 |
 
-The mix shows no cost. Its lower p99 rests on three samples, and is no gain. The ORM page's median was higher in all three runs, and that of the indexed read in two. Loopback hides the round trip that [bug 353](bugs/353-stale-route-sends-token-elsewhere.md) adds to a new connection.
+The mix shows no cost. Its lower p99 rests on three samples, and is no gain. The ORM page's median was higher in all three runs, which [larger samples did not confirm](fabricated-values.md#a-page-of-orm-statements), and that of the indexed read in two. Loopback hides the round trip that [bug 353](bugs/353-stale-route-sends-token-elsewhere.md) adds to a new connection.
 
 ## Commits of one tenant
 

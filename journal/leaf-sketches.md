@@ -65,6 +65,6 @@ The trace showed two passes for one request, 17 to 37 ms apart. A standby starts
 ## Limits
 - **Tiny rows.** Where a database is mostly keys, its large trees' sketches do not fit in 5%. In the graph a list takes 2 round trips, an update 2 and a join 3. Leaving out an index's middle columns would halve them; that was not built.
 - **Full-text lists are not sketched,** as they are the index. A search's floor is 2: segments, then rows. A list that continues on another page adds one, `ORDER BY rank` one more, and a very common word takes 5 or 6.
-- **A condition on another column** sees zero or an empty string. A read then fetches too many rows or too few, and a write that tests one may take a second round.
+- **A condition on another column** sees zero or an empty string. [Run-ahead now allows for that](fabricated-values.md).
 - A snapshot of `0fdca77` has no sketches, so an indexed read takes two round trips until the next one.
 - Nothing above 1 GB was measured. A snapshot reads each sketched leaf a second time.
