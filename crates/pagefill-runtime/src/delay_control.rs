@@ -16,8 +16,11 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
 /// For each refused arrival, one request of the burst that has waited this long is dropped.
 const MAX_DELAY: Duration = Duration::from_millis(75);
-/// Within `OVERLOAD_MEMORY` of a refusal, a queue with this delay is not short, however few wait in it.
-const MAX_OVERLOAD_SHORT_DELAY: Duration = Duration::from_millis(100);
+/// A queue of few, slow waiters accepts this delay at first, so that the backlog of a failover is answered.
+const INITIAL_SLOW_DELAY: Duration = Duration::from_secs(2);
+/// After this long, that limit halves in each second, down to `FINAL_SLOW_DELAY`.
+const INITIAL_SLOW_DURATION: Duration = Duration::from_secs(4);
+const FINAL_SLOW_DELAY: Duration = Duration::from_millis(100);
 /// The service rate is a mean over about this much time with a queue.
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
 /// A longer gap between grants is a pause of the process, and says nothing about its rate.
@@ -30,6 +33,8 @@ pub struct DelayControl {
     max_short_delay: Option<Duration>,
     /// Whether one has, since the queue was last empty.
     has_long_delay: bool,
+    /// The first such wait of this overload.
+    slow_since: Option<Instant>,
     /// Decaying sums over the grants to waiters, in seconds.
     served_cost: f64,
     service_time: f64,
@@ -52,6 +57,7 @@ impl DelayControl {
             min_waiter_count,
             max_short_delay: None,
             has_long_delay: false,
+            slow_since: None,
             served_cost: service_time * core_count as f64,
             service_time,
             service_start: None,
@@ -79,6 +85,21 @@ impl DelayControl {
         (self.last_refusal).is_some_and(|time| now - time <= OVERLOAD_MEMORY)
     }
 
+    fn get_max_delay(&self, waiter_count: usize, now: Instant) -> Duration {
+        match self
+            .slow_since
+            .filter(|_| waiter_count < self.min_waiter_count)
+        {
+            Some(time) => {
+                let halving_count = (now - time)
+                    .saturating_sub(INITIAL_SLOW_DURATION)
+                    .as_secs_f64();
+                (INITIAL_SLOW_DELAY.mul_f64(0.5f64.powf(halving_count))).max(FINAL_SLOW_DELAY)
+            }
+            None => TARGET_DELAY,
+        }
+    }
+
     pub fn predict_delay(&self, cost_ahead: Duration) -> Duration {
         cost_ahead.mul_f64(self.service_time / self.served_cost)
     }
@@ -96,7 +117,7 @@ impl DelayControl {
         now: Instant,
     ) -> Result<(), Duration> {
         let delay = self.predict_delay(cost_ahead);
-        if self.is_short_queue(waiter_count) || delay <= TARGET_DELAY {
+        if self.is_short_queue(waiter_count) || delay <= self.get_max_delay(waiter_count, now) {
             return Ok(());
         }
         if now - *self.over_target_since.get_or_insert(now) < BURST_INTERVAL
@@ -128,10 +149,11 @@ impl DelayControl {
 
     /// Records a grant to a request that has waited for `delay`.
     pub fn record_grant(&mut self, cost: Duration, delay: Duration, now: Instant) {
-        self.has_long_delay |= self.max_short_delay.is_some_and(|max_delay| {
-            delay >= max_delay
-                || (delay >= MAX_OVERLOAD_SHORT_DELAY && self.has_recent_refusal(now))
-        });
+        if let Some(max_delay) = self.max_short_delay.filter(|_| !self.has_long_delay) {
+            self.slow_since = self.slow_since.filter(|_| self.has_recent_refusal(now));
+            self.has_long_delay = delay >= self.slow_since.map_or(max_delay, |_| FINAL_SLOW_DELAY);
+            self.slow_since = self.slow_since.or(self.has_long_delay.then_some(now));
+        }
         let gap = (now - self.service_start.replace(now).unwrap_or(now)).min(MAX_SERVICE_GAP);
         let decay = 1.0 - gap.div_duration_f64(RATE_INTERVAL);
         self.served_cost = self.served_cost * decay + cost.as_secs_f64().max(1e-6);
@@ -217,9 +239,17 @@ mod tests {
             simulate_controlled_queue(control, 20, |time_ms| usize::from(time_ms % 10 == 0));
         assert_eq!(served.len(), 500);
         assert!(!refused.is_empty());
-        // The first overload is found late. The delay then stays short.
-        assert!(served[150..].iter().all(|delay| delay.as_millis() < 250));
-        assert!(get_99th_percentile(served) < Duration::from_millis(1100));
+        // The limit falls from 2 s after the first 5 s.
+        assert!(served[..400].iter().all(|delay| delay.as_millis() < 2100));
+        assert!(served[490..].iter().all(|delay| delay.as_millis() < 300));
+    }
+
+    #[test]
+    fn slow_server_answers_a_short_overload_whole() {
+        let control = DelayControl::new(1, 1024).with_max_short_delay(Duration::from_millis(250));
+        let count_arrivals = |time_ms| usize::from(time_ms < 3000 && time_ms % 13 == 0);
+        let [served, refused] = simulate_controlled_queue(control, 20, count_arrivals);
+        assert_eq!((served.len(), refused.len()), (231, 0));
     }
 
     #[test]

@@ -37,6 +37,10 @@ fn divide_units(unit_count: u64, delay: Duration, period: Duration) -> u64 {
 }
 
 impl Lateness {
+    fn get_cost_factor(self) -> f64 {
+        (self.task_delay.div_duration_f64(TARGET_TASK_DELAY).powi(3)).max(1.0)
+    }
+
     /// Returns the time without an arrival after which a turn has ended. A late runtime spaces
     /// arrivals by its backlog, so a gap shorter than its delay shows no idleness.
     pub fn get_idle_gap(self) -> Duration {
@@ -47,12 +51,12 @@ impl Lateness {
     }
 
     /// Returns the capacity of the next turn. A turn that other processes prolong would otherwise
-    /// limit a busy tenant's rate, although the workers are idle.
+    /// limit a busy tenant's rate, although the workers are idle. So would estimates that have grown.
     pub fn scale_turn_capacity(self, capacity: Capacity) -> Capacity {
         let delay = self.task_delay.saturating_sub(self.cpu_time);
         let factor = 1 + delay.div_duration_f64(TENANT_TURN_GROWTH_DELAY) as u64;
         Capacity {
-            tenant: capacity.tenant * factor,
+            tenant: capacity.tenant * factor.max(self.get_cost_factor() as u64),
             ..capacity
         }
     }
@@ -69,10 +73,7 @@ impl Lateness {
                 divide_units(demand.unit_count, task_delay, TURN_GROWTH_DELAY)
             }
             (Resource::Turn, false) => {
-                let factor = task_delay
-                    .div_duration_f64(TARGET_TASK_DELAY)
-                    .powi(3)
-                    .max(1.0);
+                let factor = self.get_cost_factor();
                 let max_unit_count = divide_units(SERVER_TURN_US, cpu_time, TURN_GROWTH_TIME);
                 divide_units(
                     (demand.unit_count as f64 * factor) as u64,
@@ -127,9 +128,9 @@ mod tests {
     }
 
     #[test]
-    fn only_a_delay_from_other_processes_raises_the_limit_of_a_tenant() {
-        let task_delay = Duration::from_millis(10);
-        let limits = [Duration::ZERO, task_delay].map(|cpu_time| {
+    fn limit_of_a_tenant_grows_with_its_estimates_and_with_a_delay_from_other_processes() {
+        let limits = [[8, 0], [8, 8], [16, 16]].map(|times_ms| {
+            let [task_delay, cpu_time] = times_ms.map(Duration::from_millis);
             let lateness = Lateness {
                 task_delay,
                 cpu_time,
@@ -138,7 +139,7 @@ mod tests {
                 .scale_turn_capacity(Resource::Turn.get_capacity(1))
                 .tenant
         });
-        assert_eq!(limits, [900, 150]);
+        assert_eq!(limits, [750, 150, 1200]);
     }
 
     #[test]

@@ -41,8 +41,8 @@ const SERVER_TURN_US: u64 = 2000;
 /// Run-ahead keeps this many connections of a tenant.
 const TENANT_PASS_COUNT: u64 = 3;
 const UNITS_PER_CORE: u64 = 32;
-/// Once requests wait this long for a turn, however few they are, the server refuses new ones.
-const MAX_TURN_DELAY: Duration = Duration::from_millis(750);
+/// Once requests wait this long for a turn, however few they are, the server tests each new one's delay.
+const MAX_TURN_DELAY: Duration = Duration::from_millis(250);
 /// A statement that is stuck in a function or in the disk loses its core after one or two such periods.
 const CORE_LEASE_DURATION: Duration = Duration::from_millis(100);
 /// A tenant that fills a queue gets its refusals this late, which paces clients that retry at once.
