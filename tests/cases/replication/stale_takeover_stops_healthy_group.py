@@ -13,19 +13,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, 
 from support.cluster import SERVER_FLAGS, create_tenant
 from support.sql import try_sql
 
-CASES = [
-    Case(
-        bug=428,
-        expected_failure="expected the (healthy owner|group to go on)",
-        intermittent="its trigger depends on timing",
-    ),
-    Case(
-        bug=428,
-        flags="--store-up",
-        expected_failure="expected the (healthy owner|group to go on)",
-        intermittent="its trigger depends on timing",
-    ),
-]
+CASES = [Case(bug=428), Case(bug=428, flags="--store-up")]
 RESOURCES = Resources(seconds=90)
 OBSERVATION_SECONDS = 15
 

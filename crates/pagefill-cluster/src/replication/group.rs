@@ -4,6 +4,7 @@
 //! role run under the driver's lock, in order. Calls, timers and the bucket are tasks.
 
 mod actions;
+mod stale_candidacy;
 pub(super) mod timers;
 
 use std::{

@@ -276,3 +276,34 @@ async fn late_vote_of_the_witness_does_not_make_a_read_wait_for_a_takeover() {
     let duration = started_at.elapsed();
     assert!(duration < 50 * MILLISECOND, "{duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn server_that_was_cut_off_leaves_a_replicated_group_alone_when_the_partition_ends() {
+    // The link to the witness returns first.
+    for head_start in [Duration::ZERO, Duration::from_secs(2)] {
+        let cluster = Cluster::start(4, Durability::Replicated).await;
+        let group = cluster.get_group(0).await;
+        let router = (0..4).find(|index| !group.contains(index)).unwrap();
+        cluster.insert_rows(router, 1).await;
+        let epoch = cluster.get_status(group[0]).await.epoch;
+        let links = group.map(|member| {
+            [member, router]
+                .map(|index| cluster.processes[index].address.clone())
+                .into()
+        });
+        cluster.network.cut_links.lock().extend(links.clone());
+        cluster.count_rows(router).await.unwrap_err();
+        sleep(Duration::from_secs(10)).await;
+        cluster.network.cut_links.lock().remove(&links[2]);
+        sleep(head_start).await;
+        cluster.network.cut_links.lock().clear();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(cluster.count_rows(router).await.unwrap(), 1);
+        assert_eq!(cluster.get_group(router).await, group, "{head_start:?}");
+        assert_eq!(
+            cluster.get_status(group[0]).await.epoch,
+            epoch,
+            "{head_start:?}"
+        );
+    }
+}

@@ -39,7 +39,9 @@ impl Replication {
             request.get_epoch(),
             matches!(request, GroupRequest::Fence { .. }),
         );
-        if self.peers.get_unresponsive_duration(&member) < FAILURE_TIMEOUT {
+        if self.peers.get_unresponsive_duration(&member) < FAILURE_TIMEOUT
+            && (!is_fence || Box::pin(self.check_candidacy(&tenant, epoch, &member)).await)
+        {
             let request =
                 TenantRequest::Group(MemberId(self.process.identity.incarnation), request);
             if let Ok(Reply::Group(reply)) = self
