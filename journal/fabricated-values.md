@@ -63,7 +63,7 @@ That example took its injected latency for congestion, and queued reads, as `rou
 
 ## What failed
 - **One counter for all limits of a statement.** A scalar subquery in the result used up the weights of the outer `LIMIT`, and half of `crm`'s lists took two rounds.
-- **Changing every statement of the connection.** The call after a filter made FTS4's own `UPDATE` open a statement journal, which ran that statement again from within itself. Only the client's statements and their triggers are changed now. This and a read before the program's start were found by a throwaway fuzzer: random statements on SQLite alone, with random hooks, under AddressSanitizer and with `SQLITE_DEBUG`. Repeat that after an upgrade of SQLite. The product's tests reproduce neither.
+- **Changing every statement of the connection.** The call after a filter made FTS4's own `UPDATE` open a statement journal, which ran that statement again from within itself. Only the client's statements and their triggers are changed now. This, a read before the program's start, and an endless loop after the removed second check of a `REPLACE` were found by a throwaway fuzzer: random statements on SQLite alone, with random hooks, under AddressSanitizer and with `SQLITE_DEBUG`. Repeat that after an upgrade of SQLite. Only the loop has a test in the product.
 - **Less CPU for a pass** was not built. In a profile of a join's pass, decoding sketches is 29%, a third of that in Zstandard, reading their blocks 10%, and completing cut strings 14%. But a pass takes about 1 ms for a list and 2 to 6 for a join, of 12 ms that such a failover costs in all.
 
 ## Limits

@@ -101,16 +101,24 @@ typedef struct PagefillHooks {
     return 0;                                                                                      \
   }
 
-/* Removes the instructions that report a violated constraint, unless the program copies whole cells.
- * Those cannot replace a row. */
+/* Replaces each instruction that reports a violated constraint with a jump to the next, which checks
+ * for an interrupt. A program that copies whole cells keeps them all, as those cannot replace a row.
+ * The second check after the triggers of a REPLACE keeps its own, or it would loop. That check is
+ * a block that an OP_Goto skips. */
 #define PAGEFILL_DEFINE_REMOVE_CONSTRAINTS                                                         \
   static void pagefillRemoveConstraints(Vdbe *vdbe) {                                              \
     if (pagefillHasOpcode(vdbe, OP_RowCell))                                                       \
       return;                                                                                      \
-    for (Op *op = vdbe->aOp; op < &vdbe->aOp[vdbe->nOp]; op++) {                                   \
-      if ((op->opcode == OP_Halt || op->opcode == OP_HaltIfNull) &&                                \
-          (op->p1 & 0xff) == SQLITE_CONSTRAINT && op->p1 != SQLITE_CONSTRAINT_TRIGGER)             \
-        op->opcode = OP_Noop;                                                                      \
+    for (int address = 0, skipped_end = 0; address < vdbe->nOp; address++) {                       \
+      Op *op = &vdbe->aOp[address];                                                                \
+      if (op->opcode == OP_Goto)                                                                   \
+        skipped_end = op->p2;                                                                      \
+      if ((op->opcode == OP_Halt || op->opcode == OP_HaltIfNull) && skipped_end != address + 1 &&  \
+          (op->p1 & 0xff) == SQLITE_CONSTRAINT && op->p1 != SQLITE_CONSTRAINT_TRIGGER) {           \
+        op->opcode = OP_Goto;                                                                      \
+        op->p2 = address + 1;                                                                      \
+        op->p5 = 0;                                                                                \
+      }                                                                                            \
     }                                                                                              \
   }
 

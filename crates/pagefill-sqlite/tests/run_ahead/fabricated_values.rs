@@ -191,3 +191,26 @@ async fn a_live_connection_keeps_the_errors_that_run_ahead_ignores() {
     assert!(execution.misses.wait_count > 0);
     assert_eq!(serde_json::to_value(&execution.results).unwrap(), expected);
 }
+
+#[tokio::test]
+async fn a_conflict_that_a_trigger_restores_ends_its_statement() {
+    let schema = "CREATE TABLE parents (id INTEGER PRIMARY KEY, code TEXT UNIQUE);
+        CREATE TABLE children (parent REFERENCES parents ON DELETE CASCADE);
+        CREATE TRIGGER restore AFTER DELETE ON children BEGIN INSERT INTO parents VALUES (7, 'a'); END;
+        INSERT INTO parents VALUES (1, 'a'); INSERT INTO children VALUES (1);
+        CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT);
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+        INSERT INTO notes SELECT n, printf('%0200d', n) FROM series;";
+    let fixture = Fixture::new(schema).await;
+    let workload = create_workload(&[
+        "INSERT OR REPLACE INTO parents VALUES (2, 'a')",
+        "SELECT body FROM notes WHERE id = 12345",
+    ]);
+    assert!(
+        fixture
+            .open_standby(false)
+            .await
+            .predicts_miss(&workload)
+            .await
+    );
+}
