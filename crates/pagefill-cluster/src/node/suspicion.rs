@@ -1,6 +1,6 @@
 //! Serves a client whose ping of a tenant's owner is late, before this server's own ping has ended.
 //!
-//! A standby starts the read, or fetches the pages of any other request, together with that ping. Both are
+//! A standby starts the read, or the prefetch and lookup of any other request, together with that ping. Each is
 //! correct whether or not the owner lives. If it does, it gets no hedge, and the next suspicions of it
 //! start no work until a ping has confirmed them. So false ones add no load to a busy server, and little here.
 
@@ -15,12 +15,13 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     error::RequestError,
     message::{
-        Reply,
+        Reply, TenantRequest,
         grant::Grant,
         workload::{ParsedPipeline, PipelineRequests},
     },
     node::Node,
     replication::replica::Replica,
+    routing::router::MAX_PREFETCH_REQUEST_BYTES,
     transport::PING_TIMEOUT,
 };
 
@@ -53,15 +54,17 @@ impl Node {
         self.peers.get_unresponsive_duration(suspect) >= self.peers.get_hedge_timeout(suspect)
     }
 
-    /// Returns the replica of `tenant`, if this server is the standby of `suspect` and may start work for it early.
+    /// Returns whether work may start before a ping has confirmed the suspicion of `suspect`.
+    fn may_start_early(&self, suspect: &NodeIdentity) -> bool {
+        !self.router.false_suspicions.has_recent_suspicion(suspect)
+    }
+
+    /// Returns the replica of `tenant`, if this server is the standby of `suspect`.
     fn find_standby_replica(
         &self,
         tenant: &TenantName,
         suspect: &NodeIdentity,
     ) -> Option<Arc<Replica>> {
-        if self.router.false_suspicions.has_recent_suspicion(suspect) {
-            return None;
-        }
         self.replicas.find_replica(tenant).filter(|replica| {
             replica.is_current_standby(&self.process.identity)
                 && replica.get_route().get_owner() == Some(suspect)
@@ -75,6 +78,17 @@ impl Node {
         } else {
             "false"
         });
+    }
+
+    /// Starts the lookup that the router would send for `parsed`. It takes over only if the owner has an outage.
+    fn spawn_lookup(&self, replica: &Replica, parsed: &ParsedPipeline) {
+        let request = TenantRequest::Acquire {
+            prefetch: Some(parsed.into()),
+            known_route: self.routes.get_route(&replica.tenant),
+        };
+        let (peers, request) = (self.peers.clone(), request.address(&replica.tenant));
+        let identity = self.process.identity.clone();
+        replica.spawn(async move { _ = peers.call(&identity, request).await });
     }
 
     /// Starts to fetch the pages of `parsed`, if this server has the capacity.
@@ -95,7 +109,7 @@ impl Node {
     }
 
     /// Returns whether the member `member_id` answers a ping before the router would pass it over.
-    /// Meanwhile its standby fetches the pages of `parsed`, which it does not execute.
+    /// Meanwhile its standby fetches the pages of `parsed` and looks for an owner, but executes nothing.
     pub async fn probe_with_prefetch(
         &self,
         tenant: &TenantName,
@@ -105,16 +119,23 @@ impl Node {
         let Some(suspect) = self.find_member(member_id) else {
             return false;
         };
-        let prefetch = (self.find_standby_replica(tenant, &suspect))
-            .and_then(|replica| self.spawn_prefetch(replica, parsed));
+        let start_work = || {
+            let replica = self.find_standby_replica(tenant, &suspect)?;
+            let byte_count = PipelineRequests::from(parsed).get_byte_count();
+            if !parsed.is_plain_read() && byte_count <= MAX_PREFETCH_REQUEST_BYTES {
+                self.spawn_lookup(&replica, parsed);
+            }
+            self.spawn_prefetch(replica, parsed)
+        };
+        let early_work = self.may_start_early(&suspect).then(start_work);
         let probe = (self.peers).probe(&suspect, self.peers.get_hedge_timeout(&suspect));
         let is_alive = !self.is_confirmed(&suspect) && probe.await.is_some();
         if is_alive {
-            self.refute_suspicion(&suspect, prefetch.is_some());
+            self.refute_suspicion(&suspect, early_work.flatten().is_some());
         } else {
             count_suspicion("confirmed");
             // The request's own prefetches join it, during the takeover and after it.
-            drop(prefetch.map(AbortOnDropHandle::detach));
+            drop((early_work.unwrap_or_else(start_work)).map(AbortOnDropHandle::detach));
         }
         is_alive
     }
@@ -135,7 +156,10 @@ impl Node {
             return (self.execute_parsed(tenant, parsed, grant).boxed().await).map(Some);
         };
         let (mut is_alive, mut needs_owner) = (false, false);
-        if parsed.is_plain_read() && self.find_standby_replica(tenant, &suspect).is_some() {
+        if parsed.is_plain_read()
+            && self.may_start_early(&suspect)
+            && self.find_standby_replica(tenant, &suspect).is_some()
+        {
             let read = self.read_locally(tenant, parsed, grant, self.routes.get_route(tenant));
             tokio::select! {
                 biased;

@@ -7,7 +7,7 @@ mod crash_limit;
 mod false_suspicions;
 mod keys;
 pub(crate) mod rounds;
-mod router;
+pub(crate) mod router;
 pub(crate) mod routes;
 mod sweeps;
 

@@ -22,7 +22,7 @@ use crate::{
 
 /// The owner answers at the deadline too, and unlike a router it knows whether a write has committed.
 const OWNER_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
+pub(crate) const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
 impl ParsedPipeline {
     /// Returns whether a server other than the owner may answer it.

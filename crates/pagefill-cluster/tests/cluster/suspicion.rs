@@ -34,6 +34,14 @@ async fn parse_sql(sql: &str) -> ParsedPipeline {
     (ParsedPipeline::new(request, ClientProfile::Hrana).await).unwrap()
 }
 
+async fn read_owner_id(cluster: &Cluster) -> u64 {
+    let store = Store::from_object_store(cluster.network.bucket.clone(), Default::default());
+    let log = Log::open(TenantBucket::new(&store, &cluster.tenant), Priority::Urgent);
+    let log = log.await.unwrap();
+    log.catch_up(1, Priority::Urgent).await.unwrap();
+    (log.lock_head().state.ownership.as_ref().unwrap().owner).incarnation
+}
+
 impl Fixture {
     async fn start() -> Self {
         let mut cluster = Cluster::start(3, pagefill_format::Durability::Bucket).await;
@@ -51,10 +59,7 @@ impl Fixture {
         write.await.unwrap();
         sleep(2 * SETTLING_TIME).await;
         let [owner, standby, _] = cluster.get_group(0).await;
-        let log = Log::open(TenantBucket::new(&store, &cluster.tenant), Priority::Urgent);
-        let log = log.await.unwrap();
-        log.catch_up(1, Priority::Urgent).await.unwrap();
-        let owner_id = (log.lock_head().state.ownership.as_ref().unwrap().owner).incarnation;
+        let owner_id = read_owner_id(&cluster).await;
         cluster.set_store_delay(standby, STORE_DELAY);
         // Between the pings that every server sends each second.
         sleep(Duration::from_millis(300)).await;
@@ -109,18 +114,47 @@ async fn standby_starts_a_read_together_with_its_ping() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn standby_fetches_the_pages_of_a_write_together_with_its_ping_and_does_not_execute_it() {
+async fn standby_fetches_the_pages_of_a_write_before_its_copy_arrives() {
     let fixture = Fixture::start().await;
-    fixture.cluster.crash_servers(&[fixture.owner]);
-    let parsed = parse_sql("UPDATE item SET version = 9 WHERE id = 9000").await;
-    let (tenant, started_at) = (&fixture.cluster.tenant, Instant::now());
-    let probe = (fixture.get_standby()).probe_with_prefetch(tenant, &parsed, fixture.owner_id);
+    let cluster = &fixture.cluster;
+    cluster.crash_servers(&[fixture.owner]);
+    let sql = "UPDATE item SET version = version + 1 WHERE id = 9000 RETURNING version";
+    let (parsed, started_at) = (parse_sql(sql).await, Instant::now());
+    let probe =
+        (fixture.get_standby()).probe_with_prefetch(&cluster.tenant, &parsed, fixture.owner_id);
     assert!(!probe.await);
-    sleep_until(started_at + STORE_DELAY + MARGIN).await;
-    let read_at = Instant::now();
-    assert!(!fixture.is_cold(9000).await);
-    assert!(read_at.elapsed() <= MARGIN);
-    assert!(fixture.is_cold(15_000).await);
+    sleep_until(started_at + STORE_DELAY * 3 / 4).await;
+    let response = cluster.execute(fixture.standby, sql).await.unwrap();
+    // The prefetch has not executed it.
+    assert!(response.contains(r#""value":"8""#), "{response}");
+    let duration = started_at.elapsed();
+    assert!(duration <= 2 * STORE_DELAY + 4 * MARGIN, "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetch_of_a_write_starts_the_takeover_and_that_of_a_read_does_not() {
+    for (sql, is_takeover_expected) in [
+        ("DELETE FROM item WHERE id = 9000".into(), true),
+        (format_read(9000), false),
+    ] {
+        let fixture = Fixture::start().await;
+        fixture.cluster.crash_servers(&[fixture.owner]);
+        let (standby, parsed) = (fixture.get_standby(), parse_sql(&sql).await);
+        let probe = standby.probe_with_prefetch(&fixture.cluster.tenant, &parsed, fixture.owner_id);
+        assert!(!probe.await);
+        // Without a request, a standby waits for 1.5 s.
+        sleep(Duration::from_secs(1)).await;
+        let owner_id = read_owner_id(&fixture.cluster).await;
+        assert_eq!(owner_id != fixture.owner_id, is_takeover_expected, "{sql}");
+        assert!(
+            fixture
+                .cluster
+                .execute(fixture.standby, &format_read(9000))
+                .await
+                .unwrap()
+                .contains(r#""value":"7""#)
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
