@@ -86,6 +86,15 @@ pub trait WriteAdmission: Send + Sync {
     fn get_durable_txid(&self) -> Option<Txid> {
         None
     }
+    /// Returns the size beyond which a request's changes, like spilled ones, are durable only once uploaded.
+    fn get_upload_threshold(&self) -> u64 {
+        u64::MAX
+    }
+    /// Decides whether a transaction may commit although its changes need an upload afterwards. It can block.
+    /// `has_committed` says that it is not the request's first.
+    fn admit_deferred_upload(&self, _has_committed: bool) -> Result<(), FileError> {
+        Ok(())
+    }
     /// Uploads the request's `changes`, and sets the `uploaded_layer` of the last. Unless `is_committed`,
     /// that is about to commit, and nothing need be done if the request may commit again.
     fn upload_changes(
@@ -144,6 +153,16 @@ impl WriteAccess {
 
     pub(crate) fn admit_write(&self, stage: WriteStage) -> Result<(), FileError> {
         (self.admission.as_ref()).map_or(Ok(()), |admission| admission.admit_write(stage))
+    }
+
+    pub(crate) fn get_upload_threshold(&self) -> u64 {
+        (self.admission.as_ref()).map_or(u64::MAX, |admission| admission.get_upload_threshold())
+    }
+
+    pub(crate) fn admit_deferred_upload(&self, has_committed: bool) -> Result<(), FileError> {
+        (self.admission.as_ref()).map_or(Ok(()), |admission| {
+            admission.admit_deferred_upload(has_committed)
+        })
     }
 
     pub(crate) fn upload_changes(

@@ -627,6 +627,12 @@ impl DatabaseFile for LiveFile {
         if change.has_spilled() && self.changes.is_empty() {
             self.acquire_write_lock(WriteStage::Begin)?;
             self.upload_spilled_changes(Some(&change))?;
+        } else if let Some(access) = &self.write_access
+            && (change.has_spilled()
+                || self.change_bytes + change.count_bytes() > access.get_upload_threshold())
+        {
+            prepare_to_block(&self.pacer)?;
+            access.admit_deferred_upload(!self.changes.is_empty())?;
         }
         self.acquire_write_lock(WriteStage::Commit)?;
         if !inline::begin_commit()

@@ -14,10 +14,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, Stream, ru
 from support.cluster import SERVER_FLAGS, create_tenant
 from support.sql import generate_series, run_pipeline, try_sql
 
-CASES = [
-    Case(bug=417, expected_failure="the large request got OUTCOME_UNKNOWN"),
-    Case(bug=417, flags="--unspilled", expected_failure="the large request got OUTCOME_UNKNOWN"),
-]
+CASES = [Case(bug=417), Case(bug=417, flags="--unspilled")]
 RESOURCES = Resources(seconds=120, memory_gib=2)
 
 

@@ -20,13 +20,31 @@ use crate::{
     execution::{keys::RequestName, scheduler::time_slicer::TimeSlicer},
     message::grant::Grant,
     peers::request_lease::{RequestLease, registered_writes::WriteRegistration},
-    replication::{owner::Owner, replica::Replica},
+    replication::{commit::MAX_OUTAGE_RESIDENT_BYTES, owner::Owner, replica::Replica},
 };
 
 /// An upload that has failed begins again for this long, after which its transaction fails.
 const UPLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Repeats `attempt` while the store fails, for `UPLOAD_RETRY_TIMEOUT` after the first failure.
+async fn retry_store_errors<T, F: Future<Output = Result<T, StorageError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, StorageError> {
+    let mut first_failure = None;
+    loop {
+        match attempt().await {
+            Err(StorageError::Store(_))
+                if first_failure.get_or_insert_with(Instant::now).elapsed()
+                    < UPLOAD_RETRY_TIMEOUT =>
+            {
+                sleep(UPLOAD_RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
+}
 
 /// Admits the write transactions of one run of a pipeline. It is called with the write lock held,
 /// and so waits for nothing but the upload of a large transaction.
@@ -39,6 +57,8 @@ pub(crate) struct WriteChecks {
     /// Absent in an inline run, which never spills.
     blocking_run: Option<(Arc<TimeSlicer>, Arc<Workload>)>,
     has_submitted_changes: AtomicBool,
+    /// Whether the store has taken a test write for an upload that follows the request's commits.
+    has_checked_store: AtomicBool,
     /// Set at the request's first commit. Reads wait for its registration, which a timed key lacks.
     first_commit: OnceLock<Option<Arc<WriteRegistration>>>,
     /// As of the request's first write. Its own commits cannot leave memory before it ends.
@@ -62,6 +82,7 @@ impl WriteChecks {
             grant,
             lease,
             blocking_run,
+            has_checked_store: AtomicBool::new(false),
             has_submitted_changes: false.into(),
             first_commit: OnceLock::new(),
             page_memory: OnceLock::new(),
@@ -112,23 +133,22 @@ impl WriteChecks {
         let report_pages = |done_count, total_count| {
             *slicer.progress.upload.lock() = Some((done_count, total_count));
         };
-        let mut first_failure = None;
-        let layer = loop {
-            match (self
-                .owner
-                .upload_changes(&self.replica, changes, &report_pages))
-            .await
-            {
-                Err(StorageError::Store(_))
-                    if first_failure.get_or_insert_with(Instant::now).elapsed()
-                        < UPLOAD_RETRY_TIMEOUT =>
-                {
-                    sleep(UPLOAD_RETRY_DELAY).await
-                }
-                result => break result?,
-            }
-        };
+        let upload = || (self.owner).upload_changes(&self.replica, changes, &report_pages);
+        let layer = retry_store_errors(upload).await?;
         _ = changes[changes.len() - 1].uploaded_layer.set(layer.into());
+        Ok(())
+    }
+
+    /// Fails unless the store takes writes. A commit whose later upload fails would stop a replicated
+    /// tenant, which otherwise works without the store.
+    async fn check_store(&self) -> Result<(), StorageError> {
+        let log = &self.replica.log;
+        if log.lock_head().state.may_have_unshipped_tail() && !self.has_checked_store.load(Relaxed)
+        {
+            let key = log.bucket.format_key("layers/access-check");
+            retry_store_errors(|| async { Ok(log.bucket.store.probe_write(&key).await?) }).await?;
+            self.has_checked_store.store(true, Relaxed);
+        }
         Ok(())
     }
 
@@ -159,14 +179,32 @@ impl WriteAdmission for WriteChecks {
         Some(*self.owner.durable_txid.borrow())
     }
 
+    fn get_upload_threshold(&self) -> u64 {
+        MAX_OUTAGE_RESIDENT_BYTES
+    }
+
+    fn admit_deferred_upload(&self, has_committed: bool) -> Result<(), FileError> {
+        // A single transaction that fits in memory does not wait for a store that is only slow.
+        let bucket = &self.replica.log.bucket;
+        if !has_committed && !bucket.store.is_down(&bucket.format_key("log")) {
+            return Ok(());
+        }
+        let check = (self.owner.stepped_down).run_until_cancelled(self.check_store());
+        (block_on(check).ok_or(FileError::NotOwner)?)
+            .map_err(|error| FileError::Upload(error.to_string()))
+    }
+
     fn upload_changes(&self, changes: &[Arc<Change>], is_committed: bool) -> Result<(), FileError> {
         let Some((slicer, workload)) = &self.blocking_run else {
             return Ok(());
         };
-        // One layer must hold all commits of a request, so it is uploaded after the last.
-        if !is_committed && may_read_after_commit(&workload.requests) {
-            return Ok(());
-        }
+        let upload = async {
+            // One layer must hold all commits of a request, so it is uploaded after the last.
+            match !is_committed && may_read_after_commit(&workload.requests) {
+                true => self.check_store().await,
+                false => self.upload_with_retries(changes, slicer).await,
+            }
+        };
         let wait_for_stop = async {
             while slicer.check_caller() && !slicer.is_cancelled() {
                 sleep(STOP_CHECK_INTERVAL).await;
@@ -181,7 +219,7 @@ impl WriteAdmission for WriteChecks {
                 biased;
                 () = self.owner.stepped_down.cancelled() => Err(FileError::NotOwner),
                 error = wait_for_stop, if !is_committed => Err(error),
-                result = self.upload_with_retries(changes, slicer) => {
+                result = upload => {
                     result.map_err(|error| FileError::Upload(error.to_string()))
                 }
             }

@@ -24,7 +24,7 @@ const REPLICATED_PIPELINE_DEPTH: usize = 4;
 /// A larger entry is uploaded as a layer of its own, which it then names.
 const MAX_RESIDENT_BYTES: u64 = 4 << 20;
 /// While the store is down, a replicated entry up to this size travels with its pages instead.
-const MAX_OUTAGE_RESIDENT_BYTES: u64 = MAX_UNSTORED_BYTES;
+pub(crate) const MAX_OUTAGE_RESIDENT_BYTES: u64 = MAX_UNSTORED_BYTES;
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// So few pages compress faster than a switch of threads.
 const MAX_INLINE_ENCODING_PAGE_COUNT: usize = 16;

@@ -220,6 +220,18 @@ async fn owner_that_fails_during_an_upload_leaves_the_statement_to_its_successor
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn spilled_transaction_before_a_query_does_not_commit_in_a_store_outage() {
+    let (cluster, owner) = start_with_rows(3, Durability::Replicated).await;
+    (0..3).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    let request = stream.execute(&[INSERT_ROWS, "SELECT count(*) FROM item"]);
+    // The client gives up, which stops a request that has not committed.
+    timeout(Duration::from_secs(3), request).await.unwrap_err();
+    cluster.insert_rows(owner, 1).await;
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), ROW_COUNT + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn request_with_several_commits_uploads_one_layer() {
     let (cluster, owner) = start_with_rows(1, Durability::Bucket).await;
     let segment_count = count_commit_segments(&cluster).await;
