@@ -1,6 +1,9 @@
 //! The versioned, checksummed container of every metadata structure.
 
+use std::io::{self, Write};
+
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 use postcard::ser_flavors::Size;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -24,6 +27,28 @@ pub fn serialize_value(value: &impl Serialize, spare_byte_count: usize) -> Vec<u
 pub(crate) fn append_checksum(mut bytes: Vec<u8>) -> Bytes {
     bytes.extend(compute_checksum(&[&bytes]).to_le_bytes());
     bytes.into()
+}
+
+/// Passes bytes on, and keeps their checksum and the last error, which postcard would discard.
+struct ChecksumWriter<W> {
+    writer: W,
+    digest: Digest,
+    result: io::Result<()>,
+}
+
+impl<W: Write> Write for ChecksumWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.digest.update(bytes);
+        self.result = self.writer.write_all(bytes);
+        match &self.result {
+            Ok(()) => Ok(bytes.len()),
+            Err(error) => Err(error.kind().into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A structure stored as magic, version, postcard body and checksum.
@@ -54,12 +79,24 @@ pub trait Envelope: Serialize + DeserializeOwned {
         ))
     }
 
-    /// Appends the result of `encode` to `bytes`, for a caller that reuses its buffer.
-    fn append_encoding(&self, bytes: &mut Vec<u8>) {
-        let start = bytes.len();
-        postcard::to_io(&(Self::MAGIC, Self::VERSION, self), &mut *bytes)
-            .expect("serializing to memory cannot fail");
-        bytes.extend(compute_checksum(&[&bytes[start..]]).to_le_bytes());
+    /// Returns the length of the result of `encode`.
+    fn count_encoded_bytes(&self) -> usize {
+        let content = (Self::MAGIC, Self::VERSION, self);
+        let byte_count: usize = postcard::serialize_with_flavor(&content, Size::default())
+            .expect("counting bytes cannot fail");
+        byte_count + CHECKSUM_BYTES
+    }
+
+    /// Writes the result of `encode` without holding it in memory. It does not flush `writer`.
+    fn write_encoding(&self, writer: impl Write) -> io::Result<()> {
+        let mut output = ChecksumWriter {
+            writer,
+            digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
+            result: Ok(()),
+        };
+        let result = postcard::to_io(&(Self::MAGIC, Self::VERSION, self), &mut output).map(drop);
+        output.result.and(result.map_err(io::Error::other))?;
+        (output.writer).write_all(&(output.digest.finalize() as u32).to_le_bytes())
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

@@ -12,7 +12,7 @@ from pathlib import Path
 from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case, wait_until
 from support.cluster import SERVER_FLAGS, create_tenant
 
-CASES = [Case(bug=427, expected_failure="peak resident memory", intermittent="it measures a duration or a rate")]
+CASES = [Case(bug=427)]
 RESOURCES = Resources(seconds=60, cores=2, memory_gib=6)
 PAGE_MEMORY_MIB = 256
 ROW_COUNT = 200

@@ -28,6 +28,10 @@ impl Replica {
                 .unwrap_or_else(|| "earlier commits have not reached the disk".to_owned())
         } else if self.volume.is_tail_over_memory_budget() {
             "earlier commits have not been compacted, and fill half of --page-memory".to_owned()
+        } else if self.driver.is_backlog_over_budget() {
+            self.driver.handle_event(Event::Flush);
+            "the commits of this server's groups that the bucket lacks fill --page-memory"
+                .to_owned()
         } else {
             return Ok(());
         };

@@ -194,6 +194,12 @@ impl GroupDriver {
         self.state.lock().machine.get_status()
     }
 
+    /// Returns whether the tenant must take no more writes until the bucket has caught up.
+    pub fn is_backlog_over_budget(&self) -> bool {
+        (self.replication.upgrade())
+            .is_some_and(|replication| replication.is_backlog_over_budget(&self.tenant))
+    }
+
     fn record_membership(&self, epoch: Epoch) {
         if let Some(replication) = self.replication.upgrade() {
             replication.wal.record_membership(&self.tenant, epoch);

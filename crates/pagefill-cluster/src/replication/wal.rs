@@ -60,6 +60,8 @@ struct State<W = Arc<GroupDriver>> {
     /// entry itself, so a stalled disk keeps none in memory that is in the bucket.
     queue: BTreeMap<TenantName, ((Epoch, u64), W)>,
     memberships: Memberships,
+    /// The memory that the entries of `runs` take.
+    byte_count: u64,
 }
 
 impl<W> Default for State<W> {
@@ -69,8 +71,20 @@ impl<W> Default for State<W> {
             runs: BTreeMap::new(),
             queue: BTreeMap::new(),
             memberships: Memberships::default(),
+            byte_count: 0,
         }
     }
+}
+
+/// Returns the memory that `entries` take, which is also about their size in a batch.
+fn count_entry_bytes(entries: &[LogEntry]) -> u64 {
+    let count_bytes = |entry: &LogEntry| {
+        let records = entry.payload.idempotency_records.iter();
+        let layers = entry.payload.layer.iter().map(|layer| &layer.trailer);
+        let parts = layers.chain(records.flat_map(|record| &record.response));
+        parts.map(|bytes| bytes.len() as u64).sum::<u64>()
+    };
+    entries.iter().map(count_bytes).sum()
 }
 
 impl<W> State<W> {
@@ -88,16 +102,17 @@ impl<W> State<W> {
         };
         let run = entry.get_mut();
         if (run.epoch, run.first_index + run.entries.len() as u64) <= (epoch, entry_count) {
-            entry.remove();
+            self.byte_count -= count_entry_bytes(&entry.remove().entries);
         } else if run.epoch == epoch && run.first_index < entry_count {
-            run.entries
-                .drain(..(entry_count - run.first_index) as usize);
+            let released = (run.entries).drain(..(entry_count - run.first_index) as usize);
+            self.byte_count -= count_entry_bytes(released.as_slice());
             run.first_index = entry_count;
         }
     }
 
     /// A gap means that the entries before it are in the bucket, and so does a later epoch.
     fn add_run(&mut self, run: Run) {
+        self.byte_count += count_entry_bytes(&run.entries);
         match self.runs.get_mut(&run.tenant) {
             Some(last)
                 if (last.epoch, last.first_index + last.entries.len() as u64)
@@ -105,7 +120,10 @@ impl<W> State<W> {
             {
                 last.entries.extend(run.entries)
             }
-            _ => _ = self.runs.insert(run.tenant.clone(), run),
+            _ => {
+                let replaced = self.runs.insert(run.tenant.clone(), run);
+                self.byte_count -= replaced.map_or(0, |run| count_entry_bytes(&run.entries));
+            }
         }
     }
 
@@ -141,9 +159,8 @@ impl<W> State<W> {
 }
 
 fn compute_write_timeout(runs: &[Run]) -> Duration {
-    let entries = runs.iter().flat_map(|run| &run.entries);
-    let byte_count: f64 = entries.map(|entry| entry.byte_count as f64).sum();
-    WRITE_TIMEOUT + Duration::from_secs_f64(byte_count / MIN_WRITE_BYTES_PER_SECOND)
+    let byte_count: u64 = runs.iter().map(|run| count_entry_bytes(&run.entries)).sum();
+    WRITE_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_WRITE_BYTES_PER_SECOND)
 }
 
 #[derive(Default)]
@@ -249,6 +266,15 @@ impl WriteAheadLog {
         })
     }
 
+    /// Returns whether the entries of all tenants exceed `max_bytes`, and those of `tenant` are at least half of the mean.
+    fn is_cause_of_excess(&self, tenant: &TenantName, max_bytes: u64) -> bool {
+        let state = self.state.lock();
+        state.byte_count > max_bytes
+            && (state.runs.get(tenant)).is_some_and(|run| {
+                count_entry_bytes(&run.entries) * 2 * state.runs.len() as u64 >= state.byte_count
+            })
+    }
+
     /// Returns each tenant of which the log holds entries, with their epoch.
     pub fn list_epochs(&self) -> Vec<(TenantName, Epoch)> {
         let state = self.state.lock();
@@ -266,6 +292,11 @@ impl WriteAheadLog {
 }
 
 impl Replication {
+    /// Returns whether the entries of this server's groups exceed `--page-memory`, and `tenant` must add none.
+    pub(super) fn is_backlog_over_budget(&self, tenant: &TenantName) -> bool {
+        (self.wal).is_cause_of_excess(tenant, self.process.options.page_memory.as_u64())
+    }
+
     /// Answers `TenantRequest::ReadRecoveredLog`. `Reply::Refused` says that the log is lost, which an unreadable one need not be.
     pub fn answer_recovered_log_request(
         &self,
@@ -538,6 +569,11 @@ mod tests {
         runs.into_iter().for_each(|run| state.queue_run(run, ()));
         state.release_entries(&"app".parse().unwrap(), EPOCH, 2);
         assert_eq!(payloads.map(|payload| payload.strong_count()), [0, 0, 1]);
+        let kept = state
+            .runs
+            .values()
+            .map(|run| count_entry_bytes(&run.entries));
+        assert_eq!(state.byte_count, kept.sum::<u64>());
         let [(run, ())] = &state.take_queue()[..] else {
             panic!("expected one run");
         };

@@ -34,7 +34,7 @@ impl Cluster {
         assert_eq!(self.get_status(0).await.txid, txid);
     }
 
-    async fn stop_store(&self) {
+    pub async fn stop_store(&self) {
         (0..self.processes.len()).for_each(|index| self.set_store_delay(index, STALL_DURATION));
         sleep(SETTLING_TIME).await;
     }

@@ -1,13 +1,17 @@
 //! A group is repaired when its members restart, are far apart, or lose a disk or the store. Time is virtual.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
+use bytesize::ByteSize;
 use futures::future::join_all;
 use pagefill_cluster::Operation;
 use pagefill_format::Durability;
 use tokio::time::{Instant, sleep};
 
-use crate::crashes::{Cluster, SETTLING_TIME, STALL_DURATION};
+use crate::{
+    crashes::{Cluster, SETTLING_TIME, STALL_DURATION},
+    support::{Network, execute_sql},
+};
 
 impl Cluster {
     /// Restarts the servers `indexes` at once. Those of `kept_indexes` keep their write-ahead logs.
@@ -151,4 +155,34 @@ async fn tenant_does_not_return_to_an_owner_that_still_cannot_write() {
         (actual.owner, actual.epoch),
         (expected.owner, expected.epoch)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlogs_of_all_groups_are_limited_to_the_page_memory() {
+    const ROW_BYTES: u64 = 100_000;
+    let (network, page_memory) = (Arc::new(Network::default()), ByteSize::mib(8));
+    *network.page_memory.lock() = Some(page_memory);
+    let mut cluster = Cluster::start_on(network, 3, Durability::Replicated).await;
+    // One tenant for each owner, none of which exceeds the limit on its own changes.
+    let mut tenants = std::collections::BTreeMap::new();
+    while tenants.len() < 3 {
+        cluster.tenant = format!("{}x", cluster.tenant).parse().unwrap();
+        cluster.create_tenant(Durability::Replicated).await;
+        tenants.insert(cluster.get_group(0).await[0], cluster.tenant.clone());
+    }
+    cluster.stop_store().await;
+    let (sql, mut row_count) = (
+        format!("INSERT INTO item VALUES (randomblob({ROW_BYTES}))"),
+        0,
+    );
+    let error = loop {
+        let (owner, tenant) = tenants.iter().nth(row_count % 3).unwrap();
+        match execute_sql(cluster.get_node(*owner), tenant, &sql).await {
+            Ok(_) => row_count += 1,
+            Err(error) => break error,
+        }
+    };
+    assert!(error.message.contains("fill --page-memory"), "{error}");
+    let share = (row_count as u64 * ROW_BYTES) as f64 / page_memory.as_u64() as f64;
+    assert!((0.8..1.1).contains(&share), "{row_count} rows");
 }

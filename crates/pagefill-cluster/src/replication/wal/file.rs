@@ -10,7 +10,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Read},
+    io::{self, Read, Write},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
@@ -25,7 +25,8 @@ const BLOCK_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 8;
 /// A batch waits for one such step at most. Where allocation writes zeros, all steps take 50 ms or more.
 const RESERVATION_STEP_BYTES: u64 = 1 << 20;
-const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
+/// A snapshot can hold the backlogs of a store outage, so a batch is written in parts of this size.
+const MAX_BUFFER_BYTES: usize = 4 << 20;
 
 /// Consecutive entries of one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,14 +95,32 @@ fn read_file(path: &Path) -> io::Result<(Option<FileId>, Vec<u8>)> {
     Ok((Some(get_file_id(&file)?), contents))
 }
 
-/// Replaces `bytes` with the length of `batch`, its encoding, and zeros up to a block boundary.
-fn encode_batch(batch: &Batch, bytes: &mut Vec<u8>) {
-    bytes.clear();
-    bytes.extend([0; LENGTH_BYTES]);
-    batch.append_encoding(bytes);
-    let body_length = (bytes.len() - LENGTH_BYTES) as u64;
-    bytes[..LENGTH_BYTES].copy_from_slice(&body_length.to_le_bytes());
-    bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+/// Writes whole blocks from `offset` on, through a `buffer` of at most `MAX_BUFFER_BYTES`.
+struct BlockWriter<'a> {
+    file: &'a File,
+    offset: u64,
+    buffer: &'a mut Vec<u8>,
+}
+
+impl Write for BlockWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.buffer.len() == MAX_BUFFER_BYTES {
+            self.flush()?;
+        }
+        let byte_count = bytes.len().min(MAX_BUFFER_BYTES - self.buffer.len());
+        self.buffer.extend_from_slice(&bytes[..byte_count]);
+        Ok(byte_count)
+    }
+
+    /// Fills the last block with zeros.
+    fn flush(&mut self) -> io::Result<()> {
+        let length = self.buffer.len().next_multiple_of(BLOCK_BYTES);
+        self.buffer.resize(length, 0);
+        self.file.write_all_at(self.buffer, self.offset)?;
+        self.offset += length as u64;
+        self.buffer.clear();
+        Ok(())
+    }
 }
 
 /// Returns the valid batches of `log_id` in `contents`, current and stale.
@@ -309,9 +328,8 @@ impl LogFiles {
             incarnations,
             runs,
         };
-        let mut bytes = std::mem::take(&mut self.buffer);
-        encode_batch(&batch, &mut bytes);
-        let length = bytes.len() as u64;
+        let body_length = batch.count_encoded_bytes();
+        let length = (LENGTH_BYTES + body_length).next_multiple_of(BLOCK_BYTES) as u64;
         let (index, (file, offset, max_length)) = match active {
             Some(active) => (self.active_index, active),
             None => {
@@ -335,10 +353,15 @@ impl LogFiles {
                 (index, (file, 0, max_length))
             }
         };
-        file.write_all_at(&bytes, offset)?;
-        if bytes.capacity() <= MAX_REUSED_BUFFER_BYTES {
-            self.buffer = bytes;
-        }
+        self.buffer.clear();
+        let mut writer = BlockWriter {
+            file: &file,
+            offset,
+            buffer: &mut self.buffer,
+        };
+        writer.write_all(&(body_length as u64).to_le_bytes())?;
+        batch.write_encoding(&mut writer)?;
+        writer.flush()?;
         file.sync_data()?;
         (self.active_index, self.active) = (index, Some((file, offset + length, max_length)));
         // The batch is durable without it.
@@ -473,6 +496,20 @@ mod tests {
         let result = write_empty_batch(&mut files);
         assert!(fs::read(&older_path).unwrap() == older_contents);
         assert_eq!(result.unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+
+    #[test]
+    fn large_snapshot_is_written_through_a_bounded_buffer() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = open_log(directory.path());
+        // Each takes 10 bytes.
+        let incarnations = vec![u64::MAX; MAX_BUFFER_BYTES / 4];
+        (files.write_batch(Some(incarnations.clone()), Vec::new())).unwrap();
+        write_empty_batch(&mut files).unwrap();
+        assert!(files.buffer.capacity() <= 2 * MAX_BUFFER_BYTES);
+        let (_, batches) = LogFiles::open(directory.path(), LOG_ID, 0, INCARNATION + 1);
+        let actual = batches.unwrap().into_iter().map(|batch| batch.incarnations);
+        assert!(actual.eq([Some(incarnations), None]));
     }
 
     #[test]
