@@ -28,7 +28,7 @@ use self::regions::{
 };
 use crate::{
     Volume, VolumeError,
-    fetch::{BULK_GAP_BYTES, MAX_READ_BYTES, sum_lengths},
+    fetch::{BULK_GAP_BYTES, MAX_READ_BYTES, has_layer, sum_lengths},
 };
 
 /// The round trips in which a download plans its reads and opens the store's window.
@@ -140,6 +140,9 @@ impl RegionDownload {
         if self.cost.compute_allowed_bytes() == 0 {
             return false;
         }
+        // The pages of a layer that compaction has replaced must be downloaded from its successor.
+        let stack = self.volume.get_base_stack();
+        self.regions.retain_layers(|id| has_layer(&stack, *id));
         for (layer, offsets) in self.volume.locate_stored_pages(self.samples.clone()).await {
             let id = layer.get_id();
             self.extend_regions(layer, offsets.clone(), page_number);
@@ -253,8 +256,10 @@ impl Volume {
             while running_bytes <= max_bytes
                 && let Some((layer, mut reads)) = queue.pop_front()
             {
-                // The fill, a scan or another request may have read them since.
-                reads.retain(|read| read.sample_pages.iter().any(|page| self.needs_fetch(*page)));
+                // The fill or another request may have read them since, or compaction replaced the layer.
+                let is_needed =
+                    |page: &PageNumber| self.state.read().accepts_page(layer.get_id(), *page);
+                reads.retain(|read| read.sample_pages.iter().any(is_needed));
                 let ranges = Vec::from_iter(reads.into_iter().map(|read| read.range));
                 let byte_count = sum_lengths(&ranges);
                 let ranges = layer.coalesce_frames(ranges, BULK_GAP_BYTES, 2 * MAX_READ_BYTES);

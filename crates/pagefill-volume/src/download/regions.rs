@@ -75,6 +75,10 @@ impl<Key: Ord> Regions<Key> {
         sum_lengths(self.0.values().flatten())
     }
 
+    pub fn retain_layers(&mut self, is_retained: impl Fn(&Key) -> bool) {
+        self.0.retain(|layer, _| is_retained(layer));
+    }
+
     pub fn contains(&self, layer: &Key, offset: u64) -> bool {
         (self.get_ranges(layer).iter()).any(|range| range.contains(&offset))
     }
