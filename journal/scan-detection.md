@@ -35,6 +35,26 @@ The last was dropped although it looks best. On `change-feed:1GB` that pass took
 
 Two mistakes were found on the way. The download of a small change file replaced a round whose pages were mostly in the snapshot, so a round is dropped only if the regions hold most of it. And a pass after the download repeated the whole request for one page, so the next 8 misses are fetched singly.
 
+## Results
+
+`pagefill-bench scan` on a quiet machine at 10 Gbit/s, on tmpfs, with 50,000 missing pages. Ranges of three runs.
+
+| Template and kind | ms | Requests | MB |
+|---|---|---|---|
+| `1GB`, `forward` and `backward` | 677 to 915 | 109 to 118 | 134 to 137 |
+| `1GB`, `first-match` | 850 to 922 | 114 to 141 | 118 to 135 |
+| `1GB`, `index-driven` | 2,077 to 2,807 | 874 to 958 | 387 to 564 |
+| `1GB`, `index-first-match` | 2,149 to 2,420 | **1,122 to 1,190** | 392 to 566 |
+| `change-feed:1GB`, `forward` and `backward`, which had taken 11 s and over 30 | 2,177 to 2,732 | 871 to 981 | 419 to 514 |
+| `change-feed:1GB`, `index-first-match` | 2,457 to 2,517 | **1,035 to 1,149** | 429 to 523 |
+| `8GB`, `first-match` | 828 to 920 | 145 to 180 | 131 to 135 |
+| `8GB`, both kinds through the index | 17,058 to 19,178 | About 48,600 | 214 |
+| `8GB`, `index-first-match` of 500 pages | 469 to 495 | 515 | 1.1 |
+
+The bold figures miss the target of 1,000, as a `LIMIT` takes several small rounds before the probe. At 8 GB the parallel reads take 12.3 to 12.8 s, and the passes between them most of the rest.
+
+A single server with a tenant of 300 MB ran writes, point reads and scans during its fill, with a merge or a snapshot every few seconds and a retention of 1 s. In 8 fills no request failed, and all answers agreed with a model.
+
 ## Limits
 
 - A statement that run-ahead cannot predict still waits for each scattered page until it has earned its table: about 30 waits for 1 GB stored, and 130 more for each further GB. That is so for keys from a temporary table or an uncommitted row, for lookups after 400,000 page reads, and for a walk in which each row names the next.
