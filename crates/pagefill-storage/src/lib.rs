@@ -65,8 +65,8 @@ pub use layer::{BlockSource, BulkRead, Layer, SectionDownload, SubtreeExtent};
 pub use lease_clock::LeaseStart;
 pub use local_pages::LocalPages;
 pub use log::{
-    COLLECTION_GRACE, IdempotencyLookup, KnownEnd, Log, LogCopy, LogHead, LogObserver, LogSummary,
-    MEMBER_RECORD_PREFIX, Notice,
+    COLLECTION_GRACE, FreeEnd, IdempotencyLookup, KnownEnd, Log, LogCopy, LogHead, LogObserver,
+    LogSummary, MEMBER_RECORD_PREFIX, Notice,
 };
 pub use names::{list_all_names, repair_listings};
 pub use pin_batches::PinBatches;

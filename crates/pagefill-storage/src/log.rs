@@ -42,6 +42,7 @@ use self::lost_records::LogListing;
 pub use self::{
     head::{IdempotencyLookup, LogHead},
     known_end::KnownEnd,
+    lost_records::FreeEnd,
     notice::{MEMBER_RECORD_PREFIX, Notice},
     peer_copy::{LogCopy, LogSummary},
 };

@@ -13,7 +13,6 @@ use derive_new::new;
 use pagefill_format::TenantName;
 use pagefill_runtime::SingleFlight;
 use pagefill_sql::Intent;
-use pagefill_store::Priority;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
@@ -111,7 +110,7 @@ impl OwnerLookups {
             self.replication.prepare_fence(members);
         }
         let _open_admission = self.admit_open(tenant).await?;
-        let open = || self.replication.open_replica(tenant, Priority::Urgent);
+        let open = || self.replication.open_for_takeover(tenant);
         let find_route = async |replica: Arc<Replica>| {
             replica.follower.lock().last_use = Instant::now();
             let workload = match &prefetch {

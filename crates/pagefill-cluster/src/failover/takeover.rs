@@ -358,7 +358,11 @@ impl Takeovers {
         cause: TakeoverCause,
     ) -> Result<Route, RequestError> {
         // A standby is kept current by its owner, so it seals at once: the seal also finds the log's end.
-        let mut is_current = replica.is_current_standby(&self.process.identity);
+        // So does any server that has just found that the log names no owner.
+        let mut is_current = replica.is_current_standby(&self.process.identity)
+            || (matches!(cause, TakeoverCause::Demand { .. })
+                && replica.has_verified_log_end()
+                && replica.get_route().ownership.is_none());
         let started_at = Instant::now();
         let mut sealed_epoch =
             (replica.driver.get_status().is_sealing).then(|| replica.log.get_position().epoch);

@@ -2,14 +2,18 @@
 
 use std::sync::{Arc, Weak};
 
-use pagefill_format::TenantName;
+use futures::FutureExt;
+use pagefill_format::{Position, TenantName};
 use pagefill_protocol::Event;
 use pagefill_sqlite::Database;
 use pagefill_storage::{Log, LogCopy, LogObserver, StorageError, TenantBucket};
 use pagefill_store::Priority;
 use pagefill_volume::{Volume, VolumeError};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use crate::{
     error::RequestError,
@@ -17,7 +21,7 @@ use crate::{
     message::route::Route,
     replication::{
         Replication, follower_state::FollowerState, probes::create_probes, replica::Replica,
-        replica_table::FailedOpen,
+        replica_table::FailedOpen, shipping::MAX_LOG_END_AGE,
     },
 };
 
@@ -32,12 +36,35 @@ impl Replication {
             .await
     }
 
+    /// Like `open_replica`. For a tenant that is known to be closed, the same round trip finds the
+    /// end of the log, so that a seal can follow at once.
+    pub async fn open_for_takeover(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<Arc<Replica>, RequestError> {
+        let route = (self.routes.get_route(tenant)).filter(|route| route.ownership.is_none());
+        let expected_end = route.map(|route| route.position);
+        self.open_replica_with(tenant, Priority::Urgent, async { None }, expected_end)
+            .await
+    }
+
     /// Like `open_replica`, and downloads only what the result of `read_copy` lacks.
     pub async fn open_replica_from(
         self: &Arc<Self>,
         tenant: &TenantName,
         priority: Priority,
         read_copy: impl Future<Output = Option<LogCopy>>,
+    ) -> Result<Arc<Replica>, RequestError> {
+        self.open_replica_with(tenant, priority, read_copy, None)
+            .await
+    }
+
+    async fn open_replica_with(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        priority: Priority,
+        read_copy: impl Future<Output = Option<LogCopy>>,
+        expected_end: Option<Position>,
     ) -> Result<Arc<Replica>, RequestError> {
         match self.replicas.find_replica(tenant) {
             Some(replica) if replica.is_deleted() => self.close_replica(&replica, false).await,
@@ -62,7 +89,7 @@ impl Replication {
             return Err(failure.error.clone());
         }
         let started_at = Instant::now();
-        let result = Box::pin(self.create_replica(tenant, priority, copy)).await;
+        let result = Box::pin(self.create_replica(tenant, priority, copy, expected_end)).await;
         *last_failure = result.clone().err().map(|error| FailedOpen {
             error,
             started_at,
@@ -77,15 +104,28 @@ impl Replication {
         tenant: &TenantName,
         priority: Priority,
         copy: Option<LogCopy>,
+        expected_end: Option<Position>,
     ) -> Result<Arc<Replica>, RequestError> {
         let bucket = TenantBucket::new(&self.process.store, tenant);
-        let log = match copy {
-            Some(copy) => Log::open_from_copy(bucket, copy, priority).await?,
-            None => Arc::new(Log::open_settled(bucket, priority).await?),
+        let open_log = async {
+            match copy {
+                Some(copy) => Log::open_from_copy(bucket.clone(), copy, priority).await,
+                None => (Log::open_settled(bucket.clone(), priority).await).map(Arc::new),
+            }
         };
+        let find_end = async {
+            let find = Log::find_free_end(&bucket, expected_end?, priority);
+            timeout(MAX_LOG_END_AGE, find).await.ok()?
+        };
+        let (log, free_end) = tokio::try_join!(biased; open_log, find_end.map(Ok))?;
         if let Some(end) = self.log_ends.find_end(tenant) {
             log.record_known_end(end);
         }
+        let driver = self.get_driver(tenant);
+        let has_found_end = free_end.is_some_and(|end| {
+            driver.record_peer_progress(&log);
+            log.adopt_free_end(end)
+        });
         let volume = Volume::open(
             self.process.get_tenant_directory(tenant),
             log.clone(),
@@ -96,7 +136,10 @@ impl Replication {
             self.announce_gap(&log).await;
         }
         let volume = volume?;
-        let tail_length_hint = log.lock_head().manifest.tail_length_hint;
+        let probe_window = match has_found_end {
+            true => 1,
+            false => log.lock_head().manifest.tail_length_hint,
+        };
         let replica = Arc::new(Replica {
             tenant: tenant.clone(),
             log,
@@ -108,7 +151,7 @@ impl Replication {
             ),
             volume,
             key_ring: self.key_ring.clone(),
-            driver: self.get_driver(tenant),
+            driver,
             log_ends: self.log_ends.clone(),
             owner: Mutex::default(),
             follower: FollowerState::new().into(),
@@ -117,7 +160,7 @@ impl Replication {
             role_changed: Notify::new(),
             write_lookups: Default::default(),
             last_store_error: Mutex::default(),
-            probe_window: u64::from(tail_length_hint).into(),
+            probe_window: u64::from(probe_window).into(),
             probes: create_probes(),
 
             request_count: 0.into(),
@@ -127,6 +170,7 @@ impl Replication {
             extensions: Extensions::default(),
             closing: self.process.stopping.child_token(),
         });
+        replica.follower.lock().has_caught_up = has_found_end;
         replica
             .log
             .set_observer(Arc::downgrade(&replica) as Weak<dyn LogObserver>);

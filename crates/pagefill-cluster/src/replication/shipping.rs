@@ -27,7 +27,7 @@ const MIN_EARLIER_COUNT_FOR_HEDGING: u64 = 2;
 const MAX_UNMERGED_ENTRY_COUNT: usize = 16;
 const MAX_MERGED_SPACING_MS: u64 = 4;
 /// A takeover that has just read the log does not read it again before its seal.
-const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
+pub(super) const MAX_LOG_END_AGE: Duration = Duration::from_millis(500);
 /// For this long after a takeover, commits may be the tenant's first answers, and are sent twice.
 const TAKEOVER_HEDGING_PERIOD: Duration = Duration::from_millis(400);
 const RETRY_POLICY: RetryPolicy = RetryPolicy::Constant(Duration::from_millis(250));

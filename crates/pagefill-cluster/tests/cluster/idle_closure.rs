@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use pagefill_cluster::TenantState;
-use pagefill_format::Durability;
-use tokio::time::sleep;
+use pagefill_format::{Durability, Position};
+use tokio::time::{Instant, sleep};
 
 use crate::{call_counts::CallCounts, crashes::Cluster, streams::Stream};
 
@@ -43,6 +45,45 @@ async fn closed_tenant_costs_nothing_even_when_its_owner_is_lost() {
         let expected = standby.to_string();
         assert_eq!(cluster.get_status(witness).await.owner, Some(expected));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reopening_write_finds_the_end_of_the_log_while_it_reads_the_manifest() {
+    const STORE_DELAY: Duration = Duration::from_millis(100);
+    for (durability, expected_count) in LEVELS.into_iter().zip([3, 2]) {
+        let cluster = Cluster::start(3, durability).await;
+        let [owner, ..] = cluster.get_group(0).await;
+        sleep(CLOSURE_TIME).await;
+        assert!(is_closed(&cluster, 0).await);
+        (0..3).for_each(|index| cluster.set_store_delay(index, STORE_DELAY));
+        let started_at = Instant::now();
+        cluster.insert_rows(owner, 1).await;
+        let round_trip_count = started_at.elapsed().as_millis() / STORE_DELAY.as_millis();
+        assert_eq!(round_trip_count, expected_count, "{durability:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reopening_write_does_not_seal_the_slot_of_a_lost_record() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    sleep(CLOSURE_TIME).await;
+    // The bucket gets a record two epochs after the release, as if the seal between them were lost.
+    let bucket = &cluster.network.bucket;
+    let objects: Vec<_> = bucket.list(None).try_collect().await.unwrap();
+    let keys = objects.iter().map(|object| object.location.to_string());
+    let release_key = keys.filter(|key| key.contains("/log/")).max().unwrap();
+    let (prefix, name) = release_key.rsplit_once('/').unwrap();
+    let later_position = (Position::parse(name).unwrap().get_next_epoch()).get_next_epoch();
+    let (source, destination) = (
+        release_key.as_str().into(),
+        format!("{prefix}/{later_position}").into(),
+    );
+    bucket.copy(&source, &destination).await.unwrap();
+
+    let result = cluster.execute(owner, "INSERT INTO item VALUES (1)").await;
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("is missing"), "{message}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use futures::{
 use pagefill_format::{Epoch, HistoryMark, LogRecord, LogState, Position, Slot};
 use pagefill_store::Priority;
 
-use crate::{Log, StorageError, reachability::END_OF_LOG};
+use crate::{LeaseStart, Log, StorageError, TenantBucket, reachability::END_OF_LOG};
 
 /// An owner has fewer records in flight, so one round of reads finds a proof if there is one.
 const READ_CONCURRENCY: usize = 16;
@@ -36,7 +36,43 @@ impl Proofs {
     }
 }
 
+/// A position that was free, with no record after it.
+pub struct FreeEnd {
+    position: Position,
+    read_at: LeaseStart,
+}
+
 impl Log {
+    /// Returns whether the log ends at `position`, by the requests of a first `catch_up`. It needs
+    /// no manifest, and so can share the round trip of an open. Any error gives `None`.
+    pub async fn find_free_end(
+        bucket: &TenantBucket,
+        position: Position,
+        priority: Priority,
+    ) -> Option<FreeEnd> {
+        let read_at = LeaseStart::now();
+        let pages = bucket.list_records(position..END_OF_LOG, priority);
+        let results = tokio::try_join!(
+            biased;
+            Self::read_record(bucket, position, priority),
+            Self::read_record(bucket, position.add_slots(1), priority),
+            pages.try_all(async |page| page.is_empty()),
+        );
+        matches!(results, Ok((None, None, true))).then_some(FreeEnd { position, read_at })
+    }
+
+    /// Counts `end` for `has_found_end_within`, if the head is there and nothing proves a later record.
+    pub fn adopt_free_end(&self, FreeEnd { position, read_at }: FreeEnd) -> bool {
+        let mut head = self.lock_head();
+        let is_end = head.state.position == position
+            && head.can_trust_slot(position)
+            && !head.proofs.is_past(position, &head.state);
+        if is_end {
+            head.end_found_at = Some(read_at);
+        }
+        is_end
+    }
+
     /// Records that the log has reached `position`, as a later record or another server's head shows.
     pub fn record_proof(&self, position: Position) {
         let proofs = &mut self.lock_head().proofs;
