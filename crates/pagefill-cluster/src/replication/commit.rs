@@ -374,8 +374,11 @@ impl Owner {
         mut txid: Txid,
     ) {
         let (mut total_bytes, mut total_record_bytes, mut flushed_bytes) = (0, 0, 0);
+        if !self.seal_batch.is_seal_requested() {
+            self.commit_due.notified().await;
+        }
+        self.seal_batch.wait_for_writes().await;
         loop {
-            self.seal_batch.wait_for_writes().await;
             let Some(batch) = self.commits.lock().batches.pop_front() else {
                 if self.seal_batch.take_seal_request() {
                     let is_candidate = || self.is_candidate() && !self.stepped_down.is_cancelled();

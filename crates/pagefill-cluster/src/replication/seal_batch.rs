@@ -1,8 +1,8 @@
 //! Decides which writes travel in a successor's seal. It affects only speed.
 //!
 //! A write that misses the seal waits for it, and then for a record of its own. So a later write or
-//! a read does not send the seal while the oldest writes are fetching their pages. Those never wait
-//! for a later one. See `journal/takeover-round-trips.md`.
+//! a read does not send the seal while the pages of the oldest writes are about to arrive. Those
+//! never wait for a later one. See `journal/takeover-round-trips.md`.
 
 use std::{
     sync::{
@@ -25,6 +25,8 @@ const ARRIVAL_ROUND_TRIP_COUNT: u32 = 2;
 /// In units of a late store read: the time for a write's first round of misses and its run-ahead.
 /// Waiting for a second round would cost the other requests as much as it saves the write.
 const FETCH_TIMEOUT_FACTOR: f64 = 1.5;
+/// In the same units: a seal that is ready sooner after the first lookup overlaps most of that round, and does not wait.
+const OVERLAP_FACTOR: f64 = 0.5;
 /// In the same units: the writes whose lookups began within this of the first count as the oldest.
 const LOOKUP_WINDOW_FACTOR: f64 = 0.25;
 const MAX_LOOKUP_COUNT: usize = 16;
@@ -67,6 +69,8 @@ struct Writes {
 
 pub(crate) struct SealBatch {
     writes: watch::Sender<Writes>,
+    /// A seal that is ready before this waits for no write.
+    overlap_end: Instant,
     /// The ends of the waits for the expected writes, and for the running ones.
     arrival_deadline: Instant,
     deadline: Instant,
@@ -82,6 +86,7 @@ impl SealBatch {
         let now = Instant::now();
         Self {
             writes: Default::default(),
+            overlap_end: now,
             arrival_deadline: now,
             deadline: now,
             is_seal_requested: is_seal_requested.into(),
@@ -112,6 +117,7 @@ impl SealBatch {
                 expected: oldest.map(|(workload, _)| workload.clone()).collect(),
                 running_count: 0,
             }),
+            overlap_end: add_reads(OVERLAP_FACTOR),
             arrival_deadline,
             deadline: match is_replicated {
                 true => arrival_deadline,
@@ -134,20 +140,25 @@ impl SealBatch {
         is_added.then(|| RunningWriteGuard(self))
     }
 
-    /// Returns once the writes of the batch have submitted their commits, or are overdue.
+    /// Returns once the writes of the batch have submitted their commits, or are overdue. It is
+    /// called once, when the seal is first needed.
     pub async fn wait_for_writes(&self) {
-        if Instant::now() < self.deadline {
+        if (self.overlap_end..self.deadline).contains(&Instant::now()) {
             let mut writes = self.writes.subscribe();
             let arrivals = writes.wait_for(|writes| writes.expected.is_empty());
             _ = timeout_at(self.arrival_deadline, arrivals).await;
             let runs = writes.wait_for(|writes| writes.running_count == 0);
             _ = timeout_at(self.deadline, runs).await;
-            self.writes.send_modify(|writes| writes.expected.clear());
         }
+        self.writes.send_modify(|writes| writes.expected.clear());
     }
 
     pub fn request_seal(&self) {
         self.is_seal_requested.store(true, Relaxed);
+    }
+
+    pub fn is_seal_requested(&self) -> bool {
+        self.is_seal_requested.load(Relaxed)
     }
 
     pub fn take_seal_request(&self) -> bool {

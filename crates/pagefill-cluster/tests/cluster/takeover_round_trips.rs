@@ -33,8 +33,23 @@ struct Fixture {
 
 impl Fixture {
     async fn start(durability: Durability, rack_count: usize, servers_per_rack: usize) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let (network, mut nodes) = (Arc::new(Network::default()), BTreeMap::new());
+        Self::start_on(Arc::default(), durability, rack_count, servers_per_rack).await
+    }
+
+    /// Returns a `bucket` tenant whose takeover begins after two thirds of a store round trip.
+    async fn start_with_late_takeover() -> Self {
+        let network = Arc::new(Network::default());
+        *network.takeover_timeout.lock() = Some(STORE_LATENCY * 2 / 3);
+        Self::start_on(network, Durability::Bucket, 4, 1).await
+    }
+
+    async fn start_on(
+        network: Arc<Network>,
+        durability: Durability,
+        rack_count: usize,
+        servers_per_rack: usize,
+    ) -> Self {
+        let (directory, mut nodes) = (tempfile::tempdir().unwrap(), BTreeMap::new());
         for index in 0..rack_count * servers_per_rack {
             let id = format!("{}.{}", index % rack_count, index / rack_count);
             let node = network.start_node(directory.path(), &id, Default::default());
@@ -100,48 +115,53 @@ impl Fixture {
         _ = timeout(Duration::from_millis(3), write).await;
     }
 
-    /// Sends `statements` to the standby at once, and returns the store round trips of each.
+    /// Sends `statements` to the standby at once, and returns the latency of each, rounded to store round trips.
     async fn count_round_trips(&self, statements: &[&str]) -> Vec<u128> {
         let started_at = Instant::now();
         let run_statement = async |sql: &&str| {
             let response = execute_sql(&self.nodes[&self.standby], &self.tenant, sql).await;
             let response = response.unwrap();
             assert!(!response.contains("error"), "{sql}: {response}");
-            started_at.elapsed().as_millis() / STORE_LATENCY.as_millis()
+            (started_at.elapsed() + STORE_LATENCY / 2).as_millis() / STORE_LATENCY.as_millis()
         };
         join_all(statements.iter().map(run_statement)).await
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn cold_write_shares_the_seal_with_a_hot_write() {
+async fn early_seal_does_not_wait_for_a_cold_write() {
     let fixture = Fixture::start(Durability::Bucket, 4, 1).await;
     fixture.lose_rack(false);
     let counts = fixture.count_round_trips(&[HOT_WRITE, COLD_WRITE]).await;
-    assert_eq!(counts, [2, 2]);
+    assert_eq!(counts, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_seal_waits_for_the_pages_of_a_cold_write() {
+    for sql in [HOT_WRITE, HOT_READ] {
+        let fixture = Fixture::start_with_late_takeover().await;
+        fixture.interrupt_write().await;
+        fixture.lose_rack(false);
+        let counts = fixture.count_round_trips(&[sql, COLD_WRITE]).await;
+        assert_eq!(counts, [2, 2], "{sql}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn first_write_does_not_wait_for_the_pages_of_a_later_one() {
-    let fixture = Fixture::start(Durability::Bucket, 4, 1).await;
-    // Slow pings delay the takeover until both writes wait for it.
-    *fixture.network.control_delay.lock() = STORE_LATENCY / 4;
+    let fixture = Fixture::start_with_late_takeover().await;
     fixture.lose_rack(false);
     let send_later_write = async {
         sleep(STORE_LATENCY / 2).await;
         fixture.count_round_trips(&[COLD_WRITE]).await
     };
-    let (counts, _) = tokio::join!(fixture.count_round_trips(&[HOT_WRITE]), send_later_write);
-    assert_eq!(counts, [1]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn cold_write_shares_the_seal_that_a_read_needs() {
-    let fixture = Fixture::start(Durability::Bucket, 4, 1).await;
-    fixture.interrupt_write().await;
-    fixture.lose_rack(true);
-    let counts = fixture.count_round_trips(&[HOT_READ, COLD_WRITE]).await;
-    assert_eq!(counts, [2, 2]);
+    let time_first_write = async {
+        let started_at = Instant::now();
+        fixture.count_round_trips(&[HOT_WRITE]).await;
+        started_at.elapsed()
+    };
+    let (latency, _) = tokio::join!(time_first_write, send_later_write);
+    assert!(latency < 2 * STORE_LATENCY, "{latency:?}");
 }
 
 #[tokio::test(start_paused = true)]
