@@ -39,3 +39,5 @@ Each cell has the three runs, in transactions a second.
 The interactive clients use the client core with `BEGIN`, and the others plain HTTP. Commit latency is unchanged at `bucket`. At `replicated` on a disk, with 2,000 commits a second, its median rose from 6.7 to 7.5 ms.
 
 [Reusing a connection](connection-reuse.md) has the CPU time of a point read.
+
+A profile of the 256 `replicated` clients, in one run each of `0059abb1` and `d613e2b9` on a busy machine, shows no single cause. A commit had about 7% more samples, and no function's share rose by more than 0.35 points. Nothing was won back.
