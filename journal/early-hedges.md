@@ -61,10 +61,17 @@ Against servers of `0059abb1`, the new client's cold read took 114; 185 and its 
 
 So loopback gains about 6 ms, and nothing in the tail. **A hot read misses its target of 20.** In the log of a busy machine, such reads reached the standby after 9 to 31 ms, and then spent 9 to 34 in their first run and the witness's query, on a core that all inherited tenants shared. Those two parts were not separated.
 
+## At 600 servers
+One run of `1e200862`, which also has other changes, with 14% of the servers' CPU and 18% of the clients' stolen. The first store request left after **78 / 651 ms** (median / p99), against 122 / 912 before and a target of 30 / 100. With a loaded standby, the median of each loss was 38 to 54 for writes and 61 to 96 for reads.
+
+Of 2,970 single cold reads in the later five losses, 1,911 ran as early reads. They reached the standby at 32 ms at the median, of which about 6 precede the request, and their first store request reached the store 20 ms later, of which run-ahead took 7. The others passed through the router and began at 71. Their logs do not say whether they met a backoff, or were late for another reason and found the suspicion confirmed. So the client's two waits, run-ahead and the way to the store exceed 30 ms even without a stall.
+
 ## False suspicions
 A live owner gets no hedge: the standby refuses it when its own ping is answered, and drops its work. For 250 ms after that, neither the client nor the standby starts work for a suspicion of that server. So an overloaded owner gets only the standby's shared ping, and a takeover has the same conditions as before.
 
 On the quiet machine, neither build had a false failover, and the store requests and CPU before a fault were within each other's ranges. With a load average of 90 on 32 cores and a backoff of 1 s, 18,300 requests caused 937 false suspicions. Of those, 517 started work on a standby, and clients sent 7% more pings. No run had a false failover. A third of the hot first reads there seemed to meet the backoff, which is why it was shortened; that was not measured again.
+
+At 600 servers, with 250 ms, the sampled counters had 15 false suspicions for each 100 answered pipelines, setup included. Of those, 11 started work on a standby, and standbys answered 2 more reads before their ping ended. The store requests of that work were not counted apart. That build did not start the lookup early, which adds up to five pings to each false suspicion of a write.
 
 A write's standby starts its ping about three round trips earlier, so a stall that is shorter by that much now reaches the takeover timeout.
 
