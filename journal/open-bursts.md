@@ -72,3 +72,9 @@ A tenant still takes 0.9, 1.0 and 1.5 ms. Two things account for that.
 ## Why our checks missed it
 
 The simulation's time is virtual, so polling costs it nothing. The burst counts errors and seconds, and nobody had profiled it. A test now counts how often a request is polled while it waits 2 s for a live owner: at most 20 times, against 204 without the shared loop.
+
+## 6,000 opens on one core
+
+Three servers and the store shared one core of a busy machine, and 6,000 clients retried their first writes. Two runs each of `d613e2b9` and of builds with [the new admission](cold-admission.md) did not differ beyond their noise. Every write succeeded within 91 to 115 s, after 3,900 to 5,300 refusals that each took 30 s, and with no other error.
+
+Standby opens and log records then kept the core busy for 60 to 80 s. Four writes a second took up to 3.2 s meanwhile, or 5.8 s in one run of `d613e2b9`, and none failed. After that, the servers still used half of the core. So the reported timeouts two minutes after such a burst did not repeat, and nothing was changed for them. Background work has its 16 permits whatever the CPU pressure, which is the first thing to try.
