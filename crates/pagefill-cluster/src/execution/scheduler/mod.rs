@@ -62,6 +62,8 @@ pub(crate) enum Resource {
     Core,
     /// The right to run a pass of run-ahead, and to start the store reads that it finds.
     Pass,
+    /// The thread of a pass, which it keeps until it ends. A long pass loses its `Pass` earlier.
+    PassThread,
     /// Requests in progress. A large one takes several units, which bounds their memory.
     Request,
     /// Those of them that have missed a page.
@@ -76,10 +78,11 @@ pub(crate) enum Resource {
 }
 
 impl Resource {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Turn,
         Self::Core,
         Self::Pass,
+        Self::PassThread,
         Self::Request,
         Self::ColdRequest,
         Self::Thread,
@@ -94,6 +97,7 @@ impl Resource {
             Self::Turn => "runtime",
             Self::Core => "cores",
             Self::Pass => "run_ahead",
+            Self::PassThread => "run_ahead_threads",
             Self::Request => "requests",
             Self::ColdRequest => "cold_requests",
             Self::Thread => "threads",
@@ -114,6 +118,7 @@ impl Resource {
                 UNITS_PER_CORE * TENANT_PASS_COUNT,
                 UNITS_PER_CORE * core_count,
             ),
+            Self::PassThread => (TENANT_PASS_COUNT, 256),
             Self::Request => (1024, 8192),
             Self::ColdRequest => (768, 6144),
             Self::Thread => (128, 768),

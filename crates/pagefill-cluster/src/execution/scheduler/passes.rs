@@ -87,12 +87,16 @@ impl TenantPasses {
         let permit = self.scheduler.wait_for_permit(Resource::Pass, demand).await;
         let account = self.account.clone();
         let is_low_priority = !demand.is_urgent && self.pressure.is_failover_burst();
-        let mut run = pin!(run_blocking_with_priority(is_low_priority, move || {
-            let initial_cpu_time = read_thread_cpu_time();
-            let read_cost = (PAGE_READ_COST * pass() as u32).min(TIME_SLICE);
-            account.record_pass(read_thread_cpu_time() - initial_cpu_time, read_cost);
-            read_cost
-        }));
+        let mut run = pin!(async {
+            let thread = (self.scheduler.wait_for_permit(Resource::PassThread, demand)).await;
+            let run_pass = move || {
+                let (_thread, initial_cpu_time) = (thread, read_thread_cpu_time());
+                let read_cost = (PAGE_READ_COST * pass() as u32).min(TIME_SLICE);
+                account.record_pass(read_thread_cpu_time() - initial_cpu_time, read_cost);
+                read_cost
+            };
+            run_blocking_with_priority(is_low_priority, run_pass).await
+        });
         let permit_duration = PERMIT_DURATION + PERMIT_DELAY_FACTOR * self.pressure.get_delay();
         let Ok(read_cost) = timeout(permit_duration, &mut run).await else {
             drop(permit);
@@ -181,6 +185,35 @@ mod tests {
                 "{tenant_count}"
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_passes_hold_few_threads_and_no_permit() {
+        let (scheduler, disk) = (Scheduler::new(1, 1), Arc::new(tokio::sync::Mutex::new(())));
+        let passes = TenantPasses::new(scheduler.clone(), Arc::default(), Arc::default());
+        let stall = disk.lock().await;
+        let run_pass = |_| {
+            let disk = disk.clone();
+            let pass = move || {
+                drop(disk.blocking_lock());
+                0
+            };
+            passes.run_with_permit(passes.account.create_pass_demand(false), Box::new(pass))
+        };
+        let count_used_units = async {
+            for _ in 0..100 {
+                tokio::time::advance(PERMIT_DURATION).await;
+            }
+            let unit_counts = [Resource::Pass, Resource::PassThread].map(|resource| {
+                scheduler.lanes.lock()[resource as usize]
+                    .queue
+                    .count_used_units()
+            });
+            drop(stall);
+            unit_counts
+        };
+        let (_, unit_counts) = tokio::join!(join_all((0..10).map(run_pass)), count_used_units);
+        assert_eq!(unit_counts, [0, 3]);
     }
 
     #[tokio::test(start_paused = true)]
