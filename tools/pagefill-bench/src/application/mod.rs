@@ -5,6 +5,7 @@
 
 mod definition;
 mod generate;
+mod held_out;
 mod permutation;
 mod query;
 mod rows;

@@ -14,6 +14,7 @@ use super::definition::KeyType::{
 use super::definition::Query::{Count, Find, Join, List, Load};
 use super::definition::Step::{Children, Parent};
 use super::definition::{Definition, Expression, Generator, KeyType, Request, Table};
+use super::held_out::CLINIC;
 use crate::dataset::build_text;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
@@ -23,10 +24,12 @@ pub enum Schema {
     Shop,
     Chat,
     Mail,
-    /// Never tune against this one.
+    /// It has been tuned against, and stays out of the mix so that figures remain comparable.
     Ledger,
     /// It is in no preset. A schema's position here is part of its seed, so new ones come last.
     Crm,
+    /// Never tune against this one.
+    Clinic,
 }
 
 impl Schema {
@@ -38,15 +41,16 @@ impl Schema {
             Self::Mail => &MAIL,
             Self::Ledger => &LEDGER,
             Self::Crm => &CRM,
+            Self::Clinic => &CLINIC,
         }
     }
 
     pub fn is_held_out(self) -> bool {
-        self == Self::Ledger
+        matches!(self, Self::Ledger | Self::Clinic)
     }
 }
 
-const fn declare_table(
+pub(super) const fn declare_table(
     name: &'static str,
     row_ratio: f64,
     key_type: KeyType,
@@ -63,7 +67,7 @@ const fn declare_table(
     }
 }
 
-const fn set_expressions(
+pub(super) const fn set_expressions(
     table: Table,
     filters: &'static [Expression<bool>],
     projections: &'static [Expression<Value>],
@@ -75,7 +79,7 @@ const fn set_expressions(
     }
 }
 
-const fn set_options(options: &'static str, table: Table) -> Table {
+pub(super) const fn set_options(options: &'static str, table: Table) -> Table {
     Table { options, ..table }
 }
 

@@ -34,10 +34,10 @@ pub struct LoadOptions {
     /// Selects the defaults of the sizes below; those of `small` are shown
     #[arg(long, default_value = "small")]
     preset: Preset,
-    /// Templates as SCHEMA:SIZE, of the schemas tracker, shop, chat, mail, crm and ledger
+    /// Templates as SCHEMA:SIZE, of the schemas tracker, shop, chat, mail, crm, ledger and clinic
     #[arg(long, value_delimiter = ',', default_value = SMALL_APPLICATIONS, default_value_if("preset", "full", FULL_APPLICATIONS))]
     applications: Vec<TemplateSpec>,
-    /// Include the ledger schema, which is kept out of tuning; use this only for a final figure
+    /// Include the ledger and clinic schemas, in rows of their own; time clinic only for a final figure
     #[arg(long)]
     held_out: bool,
     /// Median of the log-normal tenant sizes, before they are rounded to the templates
@@ -75,7 +75,7 @@ impl LoadOptions {
         specs.retain(|spec| self.held_out || !spec.schema.is_held_out());
         ensure!(
             !specs.is_empty(),
-            "--applications has only the ledger schema, which needs --held-out"
+            "--applications has only the ledger or clinic schema, which need --held-out"
         );
         ensure!(
             self.tenants > 0 && self.history > 0,
