@@ -14,17 +14,17 @@ use std::{
         mpsc::{SyncSender, sync_channel},
     },
     thread::{self, ThreadId},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
 use pagefill_storage::BlockingExecutor;
 use tokio::{runtime::Handle, sync::oneshot};
 
-use crate::allocator::collect_thread_heap;
+use crate::allocator::{collect_thread_heap, collect_thread_heap_if_due};
 
-/// A thread collects its heap this often, and returns to Tokio after this long without a job.
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+/// A thread returns to Tokio after this long without a job.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Such a thread gets a tenth of the CPU of another one. On Linux it applies to one thread.
 const LOW_PRIORITY_NICENESS: i32 = 10;
 
@@ -92,7 +92,7 @@ impl BlockingPool {
             let (id, (sender, receiver)) = (thread::current().id(), sync_channel(1));
             state.idle_threads.push((id, sender));
             drop(state);
-            if let Ok(job) = receiver.recv_timeout(COLLECTION_INTERVAL) {
+            if let Ok(job) = receiver.recv_timeout(IDLE_TIMEOUT) {
                 return Some(job);
             }
             state = self.lock_state();
@@ -126,14 +126,10 @@ impl BlockingPool {
     }
 
     fn run_thread(&self) {
-        let mut collected_at = Instant::now();
         while let Some(job) = self.wait_for_job() {
             let _context = job.runtime.enter();
             _ = job.outcome.send(catch_unwind(AssertUnwindSafe(job.work)));
-            if collected_at.elapsed() >= COLLECTION_INTERVAL {
-                collect_thread_heap();
-                collected_at = Instant::now();
-            }
+            collect_thread_heap_if_due();
         }
         collect_thread_heap();
     }

@@ -15,6 +15,7 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::{EnvFilter, prelude::*};
 
+use crate::allocator::collect_thread_heap_if_due;
 use crate::blocking_pool::BlockingPool;
 use crate::log_queue::LogQueue;
 
@@ -104,6 +105,7 @@ impl ProcessOptions {
             builder.on_thread_park(|| {
                 pagefill_runtime::request_short_slice();
                 pagefill_runtime::enable_block_cache();
+                collect_thread_heap_if_due();
             });
         }
         let runtime = builder
