@@ -25,7 +25,17 @@ impl Fixture {
             Default::default(),
             Default::default(),
         ));
-        let database = self.open_standby(false).await;
+        // The store's scheduler would take the stalls for a queue, and hold back some later reads.
+        let tuning = Tuning {
+            scheduler_disabled: true,
+            ..Tuning::default()
+        };
+        let fixture = Self {
+            directory: TempDir::new().unwrap(),
+            backend: self.backend.clone(),
+            store: Store::from_object_store(self.backend.clone(), tuning),
+        };
+        let database = fixture.open_standby(false).await;
         wait_until_idle().await;
         self.backend.stall_next_ranges(usize::MAX);
         // A later pass of run-ahead would see some pages arrived and others not, and guess more.
