@@ -293,4 +293,14 @@ that, but the attribution of errors allowed only 11 s. At 287791b the seed gives
 A late error that names `accept-data-loss` is now deferred. It still fails the schedule, unless the audit finds that every
 member of that tenant had lost its log before the request, and that the tail is still missing. No limit changed.
 `loss_of_every_log_explains_errors_after_the_recovery_time` runs the seed, and `attribution.rs` tests the rejections.
-A restore or fork that gets `UnshippedTail` that late would still be reported falsely.
+
+The same rule covers two more errors: `UnshippedTail` of a restore or fork, and a request that reaches its deadline
+while it waits for the takeover. The first failed seeds 1482, 1948 and 2318 at d613e2b9, each with two lost logs. A deletion or
+restore in place that needs the backup of such a tenant is skipped, as it would otherwise wait forever.
+
+## A false `SQLITE_FULL`
+
+`disk-outage` failed 5 of 30 seeds. Before a transaction spills, `is_directory_writable` tests the disk from a thread of
+its own, and the faults applied only to the simulation's thread. So the test passed on a full disk, and the spill failed.
+The result did not depend on real time, as the step waits for that thread. `pwrite64` now fails on such a thread while
+the running server's disk is full or has failed, and the test writes through it. 40 of 40 seeds pass.

@@ -1,6 +1,6 @@
 //! Finds out whether a disk takes writes, without blocking on one that has stalled.
 
-use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -28,7 +28,8 @@ pub fn is_directory_writable(directory: &Path) -> bool {
     let thread = std::thread::Builder::new().spawn({
         let probe = probe.clone();
         move || {
-            let result = tempfile::tempfile_in(&probe.0).and_then(|mut file| file.write_all(&[1]));
+            let result =
+                tempfile::tempfile_in(&probe.0).and_then(|file| file.write_all_at(&[1], 0));
             remove_probe(&probe);
             _ = sender.send(result.is_ok());
         }

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 pub use pagefill_checker::MAX_RECOVERY_TIME;
 use pagefill_cluster::{ErrorKind, RequestError};
 use pagefill_format::TenantName;
+use pagefill_storage::StorageError;
 
 use crate::{process::get_time, trace::record_maximum};
 
@@ -28,8 +29,8 @@ struct Activity {
     last_end: Duration,
 }
 
-/// A request's error that names `accept-data-loss`, and that no recent fault explains. The loss of
-/// two members' logs has no recovery time, and only the audit determines whether it occurred.
+/// An error that a lost tail causes, and that no recent fault explains. The loss of two members'
+/// logs has no recovery time, and only the audit determines whether it occurred.
 struct DeferredError {
     tenant: TenantName,
     started_at: Duration,
@@ -97,6 +98,10 @@ pub fn attribute_to_lost_tail(tenant: &TenantName, logs_lost_at: Duration) {
     });
 }
 
+pub fn has_deferred_error(tenant: &TenantName) -> bool {
+    DEFERRED_ERRORS.with_borrow(|errors| errors.iter().any(|error| error.tenant == *tenant))
+}
+
 /// Fails if a deferred error remains that `attribute_to_lost_tail` has not accepted.
 pub fn check_deferred_errors() -> Result<()> {
     match DEFERRED_ERRORS.take().first() {
@@ -108,6 +113,16 @@ pub fn check_deferred_errors() -> Result<()> {
 /// Panics unless a fault explains the error `code` of a request that was sent at `started_at`.
 /// A `DeferredError` fails in `check_deferred_errors` instead.
 pub fn check_error(code: &str, started_at: Duration, error: &dyn Debug) {
+    check_or_defer_error(code, started_at, error, None);
+}
+
+/// Like `check_error`. With `tenant`, an `UNAVAILABLE` is deferred even if it names no tenant.
+pub fn check_or_defer_error(
+    code: &str,
+    started_at: Duration,
+    error: &dyn Debug,
+    tenant: Option<&TenantName>,
+) {
     ACTIVITIES.with_borrow(|activities| {
         let compute_delay = |cause| {
             let activity: &Activity = activities.get(cause)?;
@@ -120,7 +135,8 @@ pub fn check_error(code: &str, started_at: Duration, error: &dyn Debug) {
                 "unexplained error: {error:?}; sent at {started_at:?}, failed at {:?}, faults {activities:?}",
                 get_time()
             );
-            let ("UNAVAILABLE", Some(tenant)) = (code, parse_missing_tail_tenant(&report)) else {
+            let tenant = tenant.cloned().or_else(|| parse_missing_tail_tenant(&report));
+            let ("UNAVAILABLE", Some(tenant)) = (code, tenant) else {
                 panic!("{report}");
             };
             let error = DeferredError { tenant, started_at, report };
@@ -139,6 +155,15 @@ pub fn check_command_error(command: &dyn Debug, started_at: Duration, error: &Re
         _ => "",
     };
     check_error(code, started_at, &(command, error));
+}
+
+/// Like `check_error`, for a restore or a fork.
+pub fn check_backup_error(command: &dyn Debug, started_at: Duration, error: &StorageError) {
+    let tenant = match error {
+        StorageError::UnshippedTail { tenant, .. } => Some(tenant),
+        _ => None,
+    };
+    check_or_defer_error("UNAVAILABLE", started_at, &(command, error), tenant);
 }
 
 #[cfg(test)]
@@ -169,6 +194,19 @@ mod tests {
         attribute_to_lost_tail(&"app".parse().unwrap(), Duration::ZERO);
         check_error("UNAVAILABLE", STARTED_AT, &MESSAGE);
         assert!(check_deferred_errors().is_err());
+    }
+
+    #[test]
+    fn unshipped_tail_requires_the_loss_of_its_tenants_logs() {
+        for (lost_tenant, is_explained) in [("other", false), ("app", true)] {
+            let error = StorageError::UnshippedTail {
+                tenant: "app".parse().unwrap(),
+                txid: Default::default(),
+            };
+            check_backup_error(&"restore", STARTED_AT, &error);
+            attribute_to_lost_tail(&lost_tenant.parse().unwrap(), Duration::ZERO);
+            assert_eq!(check_deferred_errors().is_ok(), is_explained);
+        }
     }
 
     #[test]

@@ -178,6 +178,12 @@ impl Disk {
         (self.fault_periods.iter()).any(|(kind, end)| *kind == fault && get_time() < *end)
     }
 
+    /// Returns the error of a write that fails now.
+    pub fn find_write_errno(&self) -> Option<libc::c_int> {
+        (self.has_fault(DiskFault::Failed).then_some(libc::EIO))
+            .or(self.has_fault(DiskFault::Full).then_some(libc::ENOSPC))
+    }
+
     /// Returns the error of a sync that fails now.
     fn draw_sync_error(&self) -> Option<libc::c_int> {
         let meets_fault = |fault| self.has_fault(fault) && fastrand::bool();

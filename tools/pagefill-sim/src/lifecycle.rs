@@ -17,7 +17,9 @@ use pagefill_store::Store;
 use tokio::time::sleep;
 
 use crate::{
-    attribution::{Cause, begin_fault, check_command_error, check_error},
+    attribution::{
+        Cause, begin_fault, check_backup_error, check_command_error, has_deferred_error,
+    },
     checker::{self, Contents, Outcome, check_history},
     cluster::Cluster,
     database::{generate_database, read_database},
@@ -41,7 +43,7 @@ const TIMESTAMP_TOLERANCE: Duration = Duration::from_secs(3);
 pub fn check_deleted_history(tenant: &Tenant, contents: &Contents) -> Result<()> {
     let mut history = tenant.history.lock().clone();
     for operation in &mut history {
-        if Some(&operation.end) > tenant.deletion_start.get()
+        if Some(operation.end) > *tenant.deletion_start.lock()
             && matches!(
                 operation.outcome,
                 Outcome::Succeeded(_) | Outcome::Restored(_)
@@ -107,6 +109,14 @@ impl Cluster {
 
     /// Restores the latest state, as soon as a replicated tenant has shipped its commits.
     pub async fn restore_latest(&self, name: &TenantName) -> Result<(PathBuf, Txid)> {
+        let restored = self.try_restore_latest(name).await?;
+        restored
+            .with_context(|| format!("no progress: {name} has an unshipped tail after the faults"))
+    }
+
+    /// Like `restore_latest`, but returns `None` once no recent fault explains the wait. The audit
+    /// then requires that the tail is lost.
+    pub async fn try_restore_latest(&self, name: &TenantName) -> Result<Option<(PathBuf, Txid)>> {
         let store = self.connect_reliable_store();
         loop {
             let started_at = get_time();
@@ -115,13 +125,20 @@ impl Cluster {
                 .await
             {
                 Err(error @ StorageError::UnshippedTail { .. }) => {
-                    check_error("UNAVAILABLE", started_at, &("restore", error));
+                    check_backup_error(&"restore", started_at, &error);
+                    if has_deferred_error(name) {
+                        return Ok(None);
+                    }
                     // Any operation opens the tenant, whose members may all have restarted.
                     self.force_maintenance(name.clone(), &[Operation::ResumeFill])
                         .await;
                     sleep(RETRY_DELAY).await
                 }
-                result => return result.with_context(|| format!("restore failed for {name}")),
+                result => {
+                    return result
+                        .map(Some)
+                        .with_context(|| format!("restore failed for {name}"));
+                }
             }
         }
     }
@@ -145,7 +162,7 @@ impl Cluster {
                 Ok(_) => {}
                 Err(StorageError::NoRestorePoint { .. })
                     if target != RestoreTarget::Latest && self.get_retention() < get_time() => {}
-                Err(error) => check_error("UNAVAILABLE", started_at, &(target, error)),
+                Err(error) => check_backup_error(&target, started_at, error),
             }
             let kind = if result.is_ok() {
                 "tenant restore"
@@ -193,7 +210,7 @@ impl Cluster {
         let (store, started_at) = (self.connect_reliable_store(), get_time());
         let restored = self.restore_tenant(&store, &tenant.name, target).await;
         if let Err(error @ StorageError::UnshippedTail { .. }) = &restored {
-            check_error("UNAVAILABLE", started_at, &(target, error));
+            check_backup_error(&target, started_at, error);
             return Ok(());
         }
         let (path, txid) = restored.with_context(|| {
@@ -240,7 +257,7 @@ impl Cluster {
             }
             Err(error) => {
                 record_event("tenant fork failed", format_args!("{error}"));
-                check_error("UNAVAILABLE", started_at, &("fork", error));
+                check_backup_error(&"fork", started_at, &error);
             }
         }
         Ok(())
@@ -275,12 +292,16 @@ impl Cluster {
     }
 
     /// Deletes `tenant` while its requests are in flight, and returns the contents that it had
-    /// just before. Returns `None` if another deletion was first.
+    /// just before. Returns `None` if another deletion was first, or if its tail is lost.
     async fn run_deletion(&self, tenant: &Arc<Tenant>) -> Result<Option<Contents>> {
         if !tenant.begin_deletion().await {
             return Ok(None);
         }
-        let contents = self.read_backup(&tenant.name).await?;
+        let Some((path, _)) = self.try_restore_latest(&tenant.name).await? else {
+            *tenant.deletion_start.lock() = None;
+            return Ok(None);
+        };
+        let contents = read_database(&path)?;
         record_event("tenant deletion", format_args!("{}", tenant.name));
         self.delete_tenant(&tenant.name).await?;
         if let Some(server) = self.find_server(self.draw_host_index()) {

@@ -7,7 +7,7 @@ use std::{
     cell::{Cell, RefCell},
     future::{pending, poll_fn},
     sync::{
-        atomic::{AtomicI64, Ordering::Relaxed},
+        atomic::{AtomicI32, AtomicI64, Ordering::Relaxed},
         mpsc,
     },
     task::{Poll, Waker},
@@ -28,7 +28,11 @@ const UNIX_TIME_AT_START_MS: i64 = 1_800_000_000_000;
 /// The simulated time that a task of tokio's own blocking pool takes.
 const BLOCKING_TASK_DURATION: Duration = Duration::from_millis(5);
 
+/// The error of a write to the disk of the process whose step is running, or 0.
+static STEP_WRITE_ERRNO: AtomicI32 = AtomicI32::new(0);
+
 thread_local! {
+    static IS_SCHEDULER_THREAD: Cell<bool> = const { Cell::new(false) };
     static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static CURRENT: Cell<Option<&'static Process>> = const { Cell::new(None) };
     /// The first is the harness.
@@ -54,6 +58,13 @@ pub fn run_outside_processes<T>(work: impl FnOnce() -> T) -> T {
     let output = work();
     CURRENT.set(process);
     output
+}
+
+/// Returns the error of a write by an operating system thread that the running step waits for,
+/// such as that of `is_directory_writable`. Such a thread has no seeded generator, so a full disk
+/// fails each of its writes.
+pub fn find_helper_thread_errno() -> Option<libc::c_int> {
+    Some(STEP_WRITE_ERRNO.load(Relaxed)).filter(|errno| *errno != 0 && !IS_SCHEDULER_THREAD.get())
 }
 
 /// It is never dropped: like a real process, it ends without running destructors.
@@ -234,12 +245,15 @@ impl Process {
         if uses_blocking_pool {
             self.drain_blocking_pool();
         }
+        let write_errno = (self.disk.as_ref()).and_then(|disk| disk.lock().find_write_errno());
+        STEP_WRITE_ERRNO.store(write_errno.unwrap_or(0), Relaxed);
         CURRENT.set(Some(self));
         let timeout = self.get_runtime().block_on(poll_fn(|context| {
             STEP_WAKER.set(Some(context.waker().clone()));
             IDLE_TIMEOUT.take().map_or(Poll::Pending, Poll::Ready)
         }));
         CURRENT.set(None);
+        STEP_WRITE_ERRNO.store(0, Relaxed);
         let timeout = (timeout
             .into_iter()
             .chain(uses_blocking_pool.then_some(BLOCKING_TASK_DURATION)))
@@ -252,6 +266,7 @@ impl Process {
 
 /// Runs `scenario` in the harness process, and every process that it starts, until it returns.
 pub fn run_processes<T: Send + 'static>(scenario: impl Future<Output = T> + Send + 'static) -> T {
+    IS_SCHEDULER_THREAD.set(true);
     let harness = Process::start("harness".to_owned(), 1.0, None);
     let (sender, mut receiver) = oneshot::channel();
     harness

@@ -126,6 +126,9 @@ unsafe extern "C" fn pwrite64(
     mut length: usize,
     offset: libc::off64_t,
 ) -> isize {
+    if let Some(errno) = process::find_helper_thread_errno() {
+        return set_errno(errno) as isize;
+    }
     if has_disk_fault(DiskFault::Failed) {
         return set_errno(libc::EIO) as isize;
     }

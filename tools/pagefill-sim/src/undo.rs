@@ -32,7 +32,9 @@ impl Cluster {
         let Some(_backup) = tenant.lock_backup().await else {
             return Ok(());
         };
-        let (path, txid) = self.restore_latest(&tenant.name).await?;
+        let Some((path, txid)) = self.try_restore_latest(&tenant.name).await? else {
+            return Ok(());
+        };
         let contents = read_database(&path)?;
         sleep(draw_duration(MAX_DELAY)).await;
         let (start, name) = (advance_counter(), tenant.name.clone());

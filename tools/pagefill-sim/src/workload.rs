@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::RangeInclusive,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use crate::{
-    attribution::check_error,
+    attribution::check_or_defer_error,
     checker::{Contents, Observation, Operation, Outcome, Write, WriteId},
     client::{Failure, Rows, Stream, collect_rows},
     cluster::Server,
@@ -48,7 +48,7 @@ pub struct Tenant {
     /// An operation in flight is here with an unknown outcome and no end.
     pub history: Mutex<Vec<Operation>>,
     /// The counter value from which a deletion may take effect.
-    pub deletion_start: OnceLock<u64>,
+    pub deletion_start: Mutex<Option<u64>>,
     /// Restores and forks hold it for reading, and a deletion waits for them.
     pub backup_lock: RwLock<()>,
     /// Set once it has been deleted in order to be undeleted.
@@ -65,7 +65,7 @@ impl Tenant {
             is_large,
             created_at: get_time(),
             history: Mutex::default(),
-            deletion_start: OnceLock::new(),
+            deletion_start: Mutex::default(),
             backup_lock: RwLock::default(),
             may_be_absent: false.into(),
             restore_ids: Mutex::default(),
@@ -73,7 +73,7 @@ impl Tenant {
     }
 
     pub fn is_deleted(&self) -> bool {
-        self.deletion_start.get().is_some()
+        self.deletion_start.lock().is_some()
     }
 
     pub fn is_possibly_absent(&self) -> bool {
@@ -88,7 +88,8 @@ impl Tenant {
     /// Waits for restores and forks, but not for requests in flight. Returns false on later calls.
     pub async fn begin_deletion(&self) -> bool {
         let _backup = self.backup_lock.write().await;
-        self.deletion_start.set(advance_counter()).is_ok()
+        let start = advance_counter();
+        *self.deletion_start.lock().get_or_insert(start) == start
     }
 
     pub fn record_full_read(&self, start: u64, end: u64, contents: &Contents) {
@@ -118,7 +119,11 @@ impl Tenant {
             "SQLITE_FULL" if !has_recorded("disk write failed") => {
                 panic!("unexpected error while no disk has been full: {failure:?}")
             }
-            code => check_error(code, started_at, failure),
+            code => {
+                // A request that waits for a takeover can reach its deadline before that fails.
+                let is_timeout = format!("{failure:?}").contains("request's deadline has passed");
+                check_or_defer_error(code, started_at, failure, is_timeout.then_some(&self.name))
+            }
         }
     }
 
