@@ -26,6 +26,9 @@ const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 const MAX_CONNECTION_COUNT: u64 = 100_000;
 /// One scan of the table evicts this fraction of it, so that a new connection costs constant time.
 const EVICTION_DIVISOR: usize = 64;
+/// The newest connections without a request are kept, up to this fraction of the table. After a
+/// failover, they outnumber those of any tenant.
+const BURST_DIVISOR: usize = 4;
 /// An evicted connection closes at its next read or write. After this long without one, others are evicted.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(50);
 /// The group of the connections that have sent no request.
@@ -139,6 +142,9 @@ impl ConnectionTable {
         let mut sizes = BinaryHeap::new();
         for (group, members) in &mut groups {
             members.sort_unstable_by_key(|(rank, _)| std::cmp::Reverse(*rank));
+            if *group == UNUSED_GROUP {
+                members.drain(..members.len().min(self.max_count / BURST_DIVISOR));
+            }
             sizes.push((members.len(), *group));
         }
         let mut evicted = self.last_evicted.lock();
@@ -303,6 +309,22 @@ mod tests {
                 [0, 1, third_index, 17, 18, 19, 20, 21]
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_of_new_connections_evicts_idle_ones() {
+        let table = ConnectionTable::new(16);
+        let mut connections = Vec::new();
+        for index in 0..20 {
+            let tenant = (index < 16).then(|| format!("tenant-{}", index / 2));
+            connections.push(connect(&table, tenant.as_deref()).await);
+        }
+        sleep(Duration::from_millis(1)).await;
+        assert!(
+            connections[16..]
+                .iter()
+                .all(|(_, task)| !task.is_finished())
+        );
     }
 
     #[tokio::test(start_paused = true)]
