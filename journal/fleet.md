@@ -117,3 +117,8 @@ These machines were noisier than the first run's: without any tenant, half lost 
 `69eea0c4` removed the rule for stolen time, and the run was repeated on it. The three clusters took 326, 118 and 320 core-hours.
 
 An empty machine sent 4,300 TCP segments a second, against 10,000 before [the keepalive change](routing.md#keepalive-probes).
+
+## The run after the fixes of the limits
+`1e200862` ran the same command, and took 317 core-hours. [where-the-time-goes.md](where-the-time-goes.md#1e200862) has its tables. The histories were complete but for 24 requests; 203 others, of about 100 tenants, failed in every attempt, mostly by timeout. That was not traced. All 198,246 written rows and 40,000 audit logs, of 1,071,134 acknowledged writes, were read back correctly.
+
+Two rehearsals had 18 servers on 6 machines, 600 tenants of 200 MB and 300 requests a second. `d613e2b9` took 160 / 761 after two racks' losses, and `b2bb88ee` 211 / 424, on machines with 4% and 13% of stolen CPU. They checked the setup, and are too unlike for a comparison. They did show a takeover's steps in series, and a write's lookup starting long after its pages.

@@ -1,11 +1,14 @@
 # Where the time goes at 600 servers
 
-The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and then one of three zones. Each lost tenant sends a request at the fault. [fleet.md](fleet.md#the-runs-with-timelines) has the command and the conditions that were not met. The tables are those of `pagefill-bench merge --breakdown`, from one run each of `a657a6ed` and, after the changes that it led to, `69eea0c4`. The command was the same, but the machines were not: other machines took 7% of their CPU in the first run, and 17% in the second. No change's own gain was measured at this size. Times are in ms after the fault.
+The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and then one of three zones. Each lost tenant sends a request at the fault. [fleet.md](fleet.md#the-runs-with-timelines) has the command and the conditions that were not met. The tables are those of `pagefill-bench merge --breakdown`, from one run each of `a657a6ed`, `69eea0c4` and `1e200862`. The command was the same, but the machines were not: other machines took 7%, 17% and 14% of their CPU. No change's own gain was measured at this size. Times are in ms after the fault.
 
 ## The time and the limit
 | | Median | p90 | p99 | Failed |
 |---|---|---|---|---|
 | **The limit of this hardware** | **70** | **130** | **180** | 0 |
+| **`1e200862`:** the first rack | 245 | 412 | 1,257 | 0 |
+| The six racks | 278 | 608 | 2,064 | 0.4% |
+| The zone | 3,526 | Failed | Failed | 37% |
 | **`69eea0c4`:** the first rack | 287 | 581 | 1,943 | 0.2% |
 | The six racks | 329 | 865 | 2,749 | 0.2% |
 | The zone | 4,990 | Failed | Failed | 50% |
@@ -15,12 +18,83 @@ The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and 
 
 The limit is 12 ms for the first request's delay and three network round trips, and then one store request for a read and two for a write. On an idle link, a GET took 57 at the median and 84 at p99. Writes are a fifth of the mix, so they set the p90 and the p99. The egress does not raise it: the mean answer's 69 to 96 kB take at most 137 at 0.7 MB/s. Nor does the CPU: at 0.4 ms for a read and 2 for a write, a rack needs 8 ms of the idle cores, and the zone 65.
 
-After a rack's loss, `69eea0c4` takes 4.7 times the limit at the median, and 15 times at p99.
+After a rack's loss, `1e200862` takes 4.0 times the limit at the median, and 11 times at p99.
 
-## `69eea0c4`
+## `1e200862`
+It has the fixes of bugs 362 to 385, the [early hedge](early-hedges.md) and the first [shorter takeovers](takeover-round-trips.md). It lacks a write's early lookup (`72516da4`), the earlier seal (`8755bbd2`) and the later changes of [admission](cold-admission.md).
+
 ### Phases
 A machine has finished when its last lost tenant has, and counts once for each loss. An error never finishes.
 
+| Phase | Limit | Half of the machines | 90% | The last | A tenant: median / p99 |
+|---|---|---|---|---|---|
+| **Six racks** | | | | | |
+| Detection | 12 | 169 | 362 | 3,909 | 48 / 353 |
+| First store request | 15 | 214 | 499 | 3,136 | 78 / 651 |
+| First answer | 180 | 494 | 1,004 | Failed | 278 / 2,064 |
+| Takeover | 130 | 2,453 | 2,924 | 19,824 | 1,609 / 4,512 |
+| New standby loaded | 11,000 | Over 40 s | | | 44% within 12 s, 52% within 16 s, 88% within 40 s |
+| Fill | 250,000 | Over 40 s | | | 2.0% within 40 s |
+| **The zone** | | | | | |
+| Detection | 12 | 1,495 | 3,181 | 4,579 | 220 / 1,433 |
+| First store request | 15 | 2,382 | 3,415 | 4,542 | 491 / 2,757 |
+| First answer | 180 | Failed | | | 63% within 5 s |
+| Takeover | 130 | 12,570 | 20,738 | 39,823 | 3,700 / 15,925 |
+
+Every tenant of a lost rack was taken over. The log has no takeover for 69, whose statuses all name a new owner on the one machine whose report was incomplete. 20 others had left before the fault, and are not counted (bug 385).
+
+### Computing, sending, disk and waiting
+| Part of the mean correct answer | Racks, fastest 90% | Slowest 10% | Zone, fastest 90% |
+|---|---|---|---|
+| Client, and the response | 19 (7%) | 36 (4%) | 115 (6%) |
+| Waiting for detection | 52 (19%) | 142 (14%) | 185 (10%) |
+| Waiting for earlier attempts and routing | 7 (3%) | 94 (10%) | 120 (6%) |
+| Waiting for a takeover | 26 (10%) | 235 (24%) | 343 (18%) |
+| Waiting for the scheduler or a vote | 16 (6%) | 66 (7%) | 272 (15%) |
+| Computing: SQL and run-ahead, with their time in the run queue | 18 (6%) | 71 (7%) | 184 (10%) |
+| Waiting for pages from the store | 120 (43%) | 254 (26%) | 465 (25%) |
+| Waiting for a commit or a lease | 18 (6%) | 89 (9%) | 189 (10%) |
+
+| Share of the survivors' cores | Racks: before | After | The last 10%, after | Zone: before | After |
+|---|---|---|---|---|---|
+| The servers | 27% | 32% | 42% | 28% | 45% |
+| Sending: the network's tunnels, the store gateway and the kernel's own work | 20% | 23% | 25% | 22% | 33% |
+| Stolen by other machines | 14% | 13% | 23% | 14% | 15% |
+| Idle, with disk requests outstanding | 5% | 4% | 3% | 7% | 2% |
+| Idle | 34% | 28% | 7% | 29% | 6% |
+| **Share of the time in which a task waited** for a core | 38% | 49% | 77% | 42% | 80% |
+| For the disk | 15% | 14% | 21% | 21% | 16% |
+| Sent; written to disk, in MB/s | 14; 25 | 10; 22 | 8; 28 | 8; 44 | 7; 24 |
+
+### Why the last ones were last, and what stands in the way
+**The best predictor of a first answer is how busy its machine was around the fault,** stolen time included. Each of an answer's steps then waits for a core. The table has the answers that were followed by a logged takeover, by the machine that took over.
+
+| Busy | Answers | Median | p90 | p99 |
+|---|---|---|---|---|
+| 40 to 50% | 335 | 175 | 343 | 1,024 |
+| 50 to 60% | 1,203 | 197 | 319 | 521 |
+| 60 to 70% | 2,284 | 219 | 366 | 614 |
+| 70 to 80% | 3,511 | 272 | 455 | 660 |
+| 80 to 90% | 3,163 | 339 | 636 | 1,095 |
+| Over 90% | 1,632 | 570 | 1,623 | Failed |
+
+So even spreading and idle machines would not reach 140 / 360 with this build.
+
+| Cause | Evidence |
+|---|---|
+| **Background transfers take the CPU** | Between losses, standbys received about 2,500 MB/s and fills read 800 to 1,400. Each loss needs about 70 GB of working sets, so the next one finds them still loading. Faster loads (bug 366) and faster answers compete here |
+| **False alarms take some too** | Clients sent 45,000 pings a second for 20,000 requests, and 11% of the requests started work on a standby in vain |
+| **Waiting for pages** | It takes 120, although the store served a GET in 65 / 193. The rest is second rounds, and the way through the gateway and the run queue. The store's longest queue was 42 at the median |
+| **Writes** | They take 381 / 2,940, against 216 / 1,882 for indexed reads. Both levels are alike |
+| **A slower machine** | With under 10% of the CPU stolen, 250 / 1,043. With over 40%, as for 3% of the answers, 533 / 4,154 |
+| **More work** | The median server inherited 6, 7, 7, 7, 7 and 9 tenants, and the busiest 10, 11, 13, 16, 28 and 25. That is within twice the median for three losses |
+| **Stalled disks** | 48 servers drained for that, with reads or writes of about 1 to 2 s. Their tenants' fills ran from the setup on |
+| **No standby** | 8% lacked one, and took 385 at the median, against 270 |
+| **Failovers from live servers** | 364 around the seven losses, against 2,634 |
+| **The zone: every machine** | They were 93% busy, and each inherited 114 tenants. Servers refused up to 5,000 requests a second, yet 4,588 of the 4,608 failed first requests ended by the client's timeout. Standbys still received 3,200 MB/s. A takeover took 348 until its seal began, and 1,702 more until it could acknowledge writes |
+
+## `69eea0c4`
+### Phases
 | Phase | Limit | Half of the machines | 90% | The last | A tenant: median / p99 |
 |---|---|---|---|---|---|
 | **Six racks** | | | | | |
