@@ -57,6 +57,11 @@ So **first answers are faster at the cost of more failed later reads** on a serv
 | A gap of 500 µs between arrivals still ends a turn | A saturated runtime spaces arrivals further, so the queue often never formed, and the delay stayed at 150 |
 | Refusing every arrival from a wait of 750 ms until the queue is empty | 155 failed reads in a rack's loss, against none before |
 
+## A zone's loss among 600 servers
+`1e200862` had the queue of passes and the first version of the turns. 37% of its first requests failed, nearly all by the client's timeout. The survivors' machines were 93% busy, while they moved 3,200 MB/s for standbys and 1,200 for fills and maintenance. Those rates now fall to an eighth while a request waits 200 ms, or the runtime is 67 ms late, within 30 s of a peer's failure. They are not cut for longer, as a fill may be what ends the overload. **Its gain was not measured.** Bug 366's case still loads 64 and 66 of 66 standbys within 8 s.
+
+Eight failed first requests were drawn at random. Seven had a read of their tenant's pages by 0.2 to 2 s, and all waited for or overlapped a takeover of 1.9 to 4.6 s, whose store requests took about 60 ms each with gaps of up to a second between them. So they waited for a late runtime, in work that the scheduler does not admit. Four were reads with no logged answer of a follower, probably because its vote had timed out. Reporting such a timeout as `OVERLOADED` would not shorten it, so the drivers were not changed.
+
 ## What is left
 - **Lost tenants' reads after a rack's loss** took 95 / 599 in the first second and 96 / 2,683 in the next two, with 16 servers, 512 tenants of 200 MB and 4,200 requests a second. The slow ones were of the busiest tenants, at up to 131 requests a second, and one server had four of those. They waited for turns and passes, and only about 100 for pages. With six servers of three cores each and 1,500 requests a second, the p99 was 263 and 183. So the cause is the CPU of the server that inherits several busy tenants. Placing standbys by request rate was not tried.
 - Other tenants are refused too once their own requests exceed their share. Fills keep their 12 MB/s on each server meanwhile.

@@ -21,6 +21,13 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(1);
 
 const FAILOVER_BURST_DURATION: Duration = Duration::from_millis(300);
 
+/// A request that has waited this long for the CPU shows an overload, which is assumed for `OVERLOAD_DURATION`.
+const MIN_OVERLOAD_WAIT: Duration = Duration::from_millis(200);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+/// An overload slows background reads only for this long after a peer's failure. Fills may be what ends it.
+const RECOVERY_DURATION: Duration = Duration::from_secs(30);
+const OVERLOAD_RATE_DIVISOR: f64 = 8.0;
+
 /// A moving mean in microseconds. It has one writer.
 #[derive(Debug, Default)]
 struct MeanDelay(AtomicU64);
@@ -42,6 +49,7 @@ pub struct CpuPressure {
     task_delay: MeanDelay,
     queue_delay: MeanDelay,
     peer_failed_at: parking_lot::Mutex<Option<Instant>>,
+    overloaded_at: parking_lot::Mutex<Option<Instant>>,
     /// Its holder is the first waiter.
     queue: Mutex<()>,
 }
@@ -55,6 +63,25 @@ impl CpuPressure {
     /// Records how long requests have waited in the scheduler's queues for the CPU.
     pub fn record_queue_delay(&self, delay: Duration) {
         self.queue_delay.record_sample(delay);
+    }
+
+    /// Records the longest wait of a request for any kind of CPU time since the last call.
+    pub fn record_longest_wait(&self, wait: Duration) {
+        if wait >= MIN_OVERLOAD_WAIT {
+            *self.overloaded_at.lock() = Some(Instant::now());
+        }
+    }
+
+    /// Returns the rate of background reads that have `bytes_per_second` under high pressure.
+    /// It is lower while the tenants of a failed peer overload this server.
+    pub fn scale_background_rate(&self, bytes_per_second: f64) -> f64 {
+        let is_within =
+            |time: Option<Instant>, duration| time.is_some_and(|time| time.elapsed() < duration);
+        let is_overloaded = is_within(*self.overloaded_at.lock(), OVERLOAD_DURATION);
+        match is_overloaded && is_within(*self.peer_failed_at.lock(), RECOVERY_DURATION) {
+            true => bytes_per_second / OVERLOAD_RATE_DIVISOR,
+            false => bytes_per_second,
+        }
     }
 
     /// Returns the recent wait of a ready task, which is part of every latency that this server measures.
@@ -114,6 +141,21 @@ mod tests {
         };
         let (times, ()) = tokio::join!(join_all((0..5).map(wait)), end_pressure);
         assert_eq!(times, [20, 40, 51, 52, 53]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn background_rate_falls_only_in_an_overload_soon_after_a_failure() {
+        let pressure = CpuPressure::default();
+        pressure.record_longest_wait(MIN_OVERLOAD_WAIT);
+        assert_eq!(pressure.scale_background_rate(8.0), 8.0);
+        pressure.record_peer_failure();
+        for (delay_seconds, wait_ms, expected_rate) in
+            [(0, 0, 1.0), (1, 150, 8.0), (1, 200, 1.0), (30, 200, 8.0)]
+        {
+            sleep(Duration::from_secs(delay_seconds)).await;
+            pressure.record_longest_wait(wait_ms * MILLISECOND);
+            assert_eq!(pressure.scale_background_rate(8.0), expected_rate);
+        }
     }
 
     #[test]

@@ -361,8 +361,10 @@ impl State {
             // Timers are late then, which must not lower the rate further.
             let lateness = (now - self.next_cpu_slot_at).min(TIMER_LATENESS + self.get_cpu_delay());
             let cpu_bytes = (size + REQUEST_OVERHEAD_BYTES) as f64;
-            self.next_cpu_slot_at =
-                now - lateness + Duration::from_secs_f64(cpu_bytes / PRESSURE_BYTES_PER_S);
+            let rate = self
+                .cpu_pressure
+                .scale_background_rate(PRESSURE_BYTES_PER_S);
+            self.next_cpu_slot_at = now - lateness + Duration::from_secs_f64(cpu_bytes / rate);
         }
         if let Some(mb_per_s) = self.tuning.fill_mb_per_s.filter(|_| lane == Lane::Fill) {
             let interval = Duration::from_secs_f64((size as f64 / (mb_per_s * 1e6)).min(86_400.0));

@@ -47,7 +47,10 @@ impl LoadPacer {
     /// Records a call that has carried `byte_count` bytes.
     pub fn charge_call(&self, byte_count: usize, pressure: &CpuPressure) {
         let (rate, max_lateness) = match pressure.is_high() {
-            true => (PRESSURE_BYTES_PER_SECOND, PRESSURE_TIMER_LATENESS),
+            true => (
+                pressure.scale_background_rate(PRESSURE_BYTES_PER_SECOND),
+                PRESSURE_TIMER_LATENESS,
+            ),
             false => (BYTES_PER_SECOND, TIMER_LATENESS),
         };
         let mut due_at = self.0.lock();

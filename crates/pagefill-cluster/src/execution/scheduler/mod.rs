@@ -524,10 +524,15 @@ impl Scheduler {
             };
             let (queue_delay, last_arrival) = {
                 let mut lanes = self.lanes.lock();
-                let [turn_delay, core_delay] = [Resource::Turn, Resource::Core]
-                    .map(|resource| std::mem::take(&mut lanes[resource as usize].longest_delay));
+                let [turn_delay, core_delay, pass_delay] =
+                    [Resource::Turn, Resource::Core, Resource::Pass].map(|resource| {
+                        std::mem::take(&mut lanes[resource as usize].longest_delay)
+                    });
                 (lanes.iter_mut()).for_each(|lane| lane.lateness = lateness);
                 let last_arrival = lanes[Resource::Turn as usize].last_arrival;
+                // Any request also waits for the runtime at least three times.
+                let delays = [turn_delay, core_delay, pass_delay, 3 * task_delay];
+                pressure.record_longest_wait(delays.into_iter().max().unwrap_or_default());
                 (turn_delay.max(core_delay), last_arrival)
             };
             pressure.record_queue_delay(queue_delay);
