@@ -11,13 +11,13 @@ Only the servers' scheduling changed. The machine's modes, messages and records 
 | Cause | Change |
 |---|---|
 | A takeover for a read, or to a replicated group, read the end of the log and then sealed. A write that arrived meanwhile waited for both, and then for its own record | It asks for the other peer's promise, as one for a `bucket` write did. That makes the read unnecessary, and lets requests run while the seal travels. If the promise is 25 ms late, the read runs too, and the first to end decides |
-| The end of a replicated epoch waited for a [test write](bugs/072-store-outage-stops-replicated-tenant.md) | It does not if a second server of the owner's rack is silent too, and this server has written to the store in the last 2 s with no failure since |
+| The end of a replicated epoch waited for a [test write](bugs/072-store-outage-stops-replicated-tenant.md) | It does not if a second server of the owner's rack has just become silent too, and this server has its leases and has written to the store in the last 2 s with no failure since. The first form [ignored reads](bugs/477-rack-pause-in-read-outage-stops-tenant.md) |
 | A successor has pinged two or three servers of a lost rack, and chose any other of them as its standby | The whole rack counts as suspected |
 | A hot write, or a read of a page in doubt, sent the seal just before an older write had its pages | From half a late store read after the first write's lookup until 1.5, the seal waits for the oldest writes |
 | A `replicated` write whose pages had arrived still followed the seal, and took 10 to 127 ms more on real machines | If its lookup is older than one late store read, it travels in the seal |
 | The first record after the seal was sent once | It is hedged for 400 ms after a takeover |
 
-**Cost.** If a rack is cut off within 2 s of the start of a store outage, or while the store refuses only one tenant's prefix, its replicated tenants now wait for the store even if the rack returns first. The stall of one server still waits for the test. A request behind a cold write can wait one store round trip for that write's pages.
+**Cost.** If a rack is cut off within 400 ms of the start of a store outage, within 2 s of that of its writes alone, or while the store refuses only one tenant's prefix, its replicated tenants now wait for the store even if the rack returns first. The stall of one server still waits for the test. A request behind a cold write can wait one store round trip for that write's pages.
 
 ## Counts
 

@@ -20,7 +20,7 @@ use crate::{
     membership::registry::Registry,
     message::{Reply, route::Route, status::Failover},
     options::Mechanism,
-    peers::Peers,
+    peers::{Peers, failure_detector::FAILURE_TIMEOUT},
     placement::{GroupPeers, Load, domains::is_same_rack},
     process::Process,
     replication::{Replication, group::Takeover, replica::Replica},
@@ -40,7 +40,7 @@ const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const LATE_PROMISE_THRESHOLD: Duration = Duration::from_millis(25);
 /// A rack counts as lost once two of its servers have left a ping unanswered for this long.
 const MIN_RACK_SILENCE: Duration = Duration::from_millis(20);
-/// Servers whose pings have failed for longer than this say nothing about a new failure in their rack.
+/// A new group avoids a lost rack for this long. Its servers have all been pinged by then.
 const RACK_LOSS_PERIOD: Duration = Duration::from_secs(10);
 /// Once an owner is known to be lost, any write of this age shows that the store will take the seal.
 const MAX_WRITE_EVIDENCE_AGE: Duration = Duration::from_secs(2);
@@ -150,11 +150,11 @@ impl Takeovers {
         }
     }
 
-    /// Returns whether `owner` and another server of its rack have both stopped answering just now.
-    fn is_rack_lost(&self, owner: &NodeIdentity) -> bool {
+    /// Returns whether `owner` and another server of its rack have both stopped answering within `period`.
+    fn is_rack_lost(&self, owner: &NodeIdentity, period: Duration) -> bool {
         let is_lost = |server: &NodeIdentity| match self.peers.get_unresponsive_duration(server) {
-            Duration::MAX => self.peers.get_failure_duration(server) < RACK_LOSS_PERIOD,
-            duration => duration >= MIN_RACK_SILENCE,
+            Duration::MAX => self.peers.get_failure_duration(server) < period,
+            duration => (MIN_RACK_SILENCE..period).contains(&duration),
         };
         is_lost(owner)
             && (self.registry.get_members().iter()).any(|member| {
@@ -166,12 +166,14 @@ impl Takeovers {
     ///
     /// That wait protects a replicated group whose owner has only stalled during a store outage.
     fn may_skip_preparation(&self, owner: &NodeIdentity) -> bool {
+        // The two leases show that listings and GETs succeed, which a seal needs too.
         self.process.has_store_access()
+            && self.process.bucket_lease.has_majority_lease()
             && self
                 .process
                 .store
                 .has_written_within(MAX_WRITE_EVIDENCE_AGE)
-            && self.is_rack_lost(owner)
+            && self.is_rack_lost(owner, FAILURE_TIMEOUT)
     }
 
     /// `started_at` is when this server was asked for an owner.
@@ -198,7 +200,9 @@ impl Takeovers {
                 .cloned(),
         };
         let (tenant, size) = (&replica.tenant, replica.get_size());
-        let lost_server = route.get_owner().filter(|owner| self.is_rack_lost(owner));
+        let lost_server = route
+            .get_owner()
+            .filter(|owner| self.is_rack_lost(owner, RACK_LOSS_PERIOD));
         let mut peers = match self.process.options.is_disabled(Mechanism::Standby) {
             true => GroupPeers::default(),
             false => (self.selector).choose_group_outside_rack(tenant, size, &kept, lost_server),
