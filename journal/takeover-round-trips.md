@@ -42,10 +42,14 @@ taskset -c 0-7 pagefill-bench rack-loss --applications tracker:200MB,shop:200MB,
     --first-requests write,read,write,list,write,join --faults crash,silent,silent --seed N
 ```
 
-| First writes | `d613e2b9` | The first form of these changes |
+| First writes: medians; within 200 ms | Before | After |
 |---|---|---|
-| `replicated`: medians; within 200 ms | 176, 175, 171; 174 of 220 | 155, 146, 161; 199 of 222 |
+| The first form, on `d613e2b9`: `replicated` | 176, 175, 171; 174 of 220 | 155, 146, 161; 199 of 222 |
 | `bucket` | 159, 163, 164; 196 of 242 | 154, 164, 164; 190 of 238 |
+| The final form without bug 477's fix, on `5ebd7cd4`: `replicated` | 196, 213, 184; 125 of 230 | 173, 180, 175; 154 of 226 |
+| `bucket` | 155, 159, 161; 170 of 229 | 165, 161, 164; 168 of 238 |
+
+So a `replicated` write gains about 20 ms. A `bucket` write gains nothing here, where few wait behind another, and may lose up to 5. The changes were not timed one by one. The two series ran on different machines; the second one's baseline has the longer tail, and the cause was not found.
 
 ## What failed
 
@@ -56,12 +60,15 @@ taskset -c 0-7 pagefill-bench rack-loss --applications tracker:200MB,shop:200MB,
 
 ## What stands in the way
 
-On 18 servers of `b2bb88ee`, with one host for each rack and up to 30% of the CPU stolen, the median first write took 266 ms. In 30 of them, read one by one, the pages mostly arrived by 110 ms. The decision to take over came at 73 to 203, as the rule for a rack needs a second host and the jitter margin applied. The steps after it use no store:
+First writes with a loaded standby, in six losses of a rack of 600 servers on `1e200862`, which has `b2bb88ee`. Cells are median / p90 in ms, of about 1,070 writes each.
 
-| Step | Typical, in ms | Slowest |
+| | `bucket` | `replicated` |
 |---|---|---|
-| From the decision, through the promise, to the write's arrival at the executor | 10 to 60 | 321 |
-| From there to the seal's PUT | 5 to 40 | 161 |
-| From the PUT's end to the answer | 5 to 50 | About 110 |
+| The lookup reaches the standby, after the fault | 82 / 209 | 87 / 204 |
+| It decides to take over, after the fault | 136 / 349 | 143 / 370 |
+| From there to the seal's PUT: the promise, and at `bucket` the write | 110 / 281 | 65 / 191 |
+| The PUT | 62 / 86 | 62 / 88 |
+| From its end to the answer | 28 / 120 | 82 / 215 |
+| The answer, after the fault | 364 / 719 | 384 / 745 |
 
-So there the store's round trips are no longer the limit: the takeover timeout and the wait for a core are. The last step includes the append to the file of log ends, which crosses two threads and may wait 20 ms. Its share was not measured.
+The first page has arrived by 116 ms at the median, so the PUT is most of the store's part. The rest is detection, and steps between servers and threads on busy machines; those were not split further. A `replicated` commit after the seal costs more there than a PUT does, which cancels its early seal. The last step also has the append to the file of log ends, which crosses two threads and may wait 20 ms.
