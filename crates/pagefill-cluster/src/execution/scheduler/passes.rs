@@ -217,6 +217,34 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn cancelled_passes_return_their_permits() {
+        let scheduler = Scheduler::new(1, 1);
+        let passes = TenantPasses::new(scheduler.clone(), Arc::default(), Arc::default());
+        let count_used_units = || {
+            [Resource::Pass, Resource::PassThread].map(|resource| {
+                (scheduler.lanes.lock()[resource as usize].queue).count_used_units()
+            })
+        };
+        let disk = Arc::new(tokio::sync::Mutex::new(()));
+        let stall = disk.lock().await;
+        let run_pass = |_| {
+            let disk = disk.clone();
+            let pass = move || {
+                drop(disk.blocking_lock());
+                0
+            };
+            passes.run_with_permit(passes.account.create_pass_demand(false), Box::new(pass))
+        };
+        let mut runs = Box::pin(join_all((0..6).map(run_pass)));
+        assert!(futures::poll!(&mut runs).is_pending());
+        assert!(count_used_units()[0] > 0);
+        drop((runs, stall));
+        // A paused clock advances only once the blocking work has ended.
+        sleep(MILLISECOND).await;
+        assert_eq!(count_used_units(), [0, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn burst_that_can_be_answered_in_time_is_not_refused() {
         for (request_count, is_urgent) in [(200, false), (500, true)] {
             let delays = send_requests(request_count, |index| (index as usize, is_urgent)).await;
