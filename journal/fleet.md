@@ -16,6 +16,7 @@ Its first answers took 293 / 3,824 ms (median / p99) after the racks' losses, an
 5. **Do the changes that followed hold at that size?** They concern the store's shared link, slow machines and a zone's CPU, and were measured only in models and on one machine. The same command runs again. A smaller fleet would have neither the slow machines nor 600 peers for each server, and could not be compared.
 
 6. **Do the fixes of bugs 362 to 368, and the shorter detection, bring 600 servers within twice the limit?** One machine has no stolen CPU that differs between servers, no shared egress of 600 readers, and too few partners for each server to show uneven placement. The command is that of question 5. A rehearsal with 18 servers first checks that the current build gets through the setup on separate machines.
+7. **Do slower background reads and the later admission end a zone's timeouts?** One machine lacks the network's CPU, which was two fifths of the survivors' load. 54 servers with the large run's tenants and requests for each machine are enough, as every survivor was saturated alike.
 
 ## What did not scale in the benchmark
 | Problem | Change |
