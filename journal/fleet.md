@@ -123,3 +123,19 @@ An empty machine sent 4,300 TCP segments a second, against 10,000 before [the ke
 `1e200862` ran the same command, and took 317 core-hours. [where-the-time-goes.md](where-the-time-goes.md#1e200862) has its tables. The histories were complete but for 24 requests; 203 others, of about 100 tenants, failed in every attempt, mostly by timeout. That was not traced. All 198,246 written rows and 40,000 audit logs, of 1,071,134 acknowledged writes, were read back correctly.
 
 Two rehearsals had 18 servers on 6 machines, 600 tenants of 200 MB and 300 requests a second. `d613e2b9` took 160 / 761 after two racks' losses, and `b2bb88ee` 211 / 424, on machines with 4% and 13% of stolen CPU. They checked the setup, and are too unlike for a comparison. They did show a takeover's steps in series, and a write's lookup starting long after its pages.
+
+### A zone's loss on 54 servers
+`2eeb6255` ran on 18 machines in 9 racks, with 3,600 tenants of 200 and 500 MB and 1,800 requests a second, for 13 core-hours. It lost a rack silently, and a minute later a zone. No answer was wrong.
+
+| Loss | Lost tenants | Busy before; after | First answers | Failed | All traffic that failed |
+|---|---|---|---|---|---|
+| A rack | 391 | 39%; 68% | 234 / 904 | 0 | 0 |
+| A zone | 762 | 42%; 93% | 575 / 3,061 | 0 | 5.6%, two thirds of it by timeout |
+
+**So timeouts remain.** The load was lighter than planned, since the returned rack owned no tenant and no earlier fill ran: a machine inherited 63 tenants, against 114 in the large run. Standbys were still sent 8.9 GB in those 25 s, so `38cf57c9` shows no gain here.
+
+What to try next:
+1. Put takeovers, votes and forwarded calls under the scheduler. Eight failed first requests of the large run all overlapped a takeover of 1.9 to 4.6 s, and a follower apparently never answered four that were reads.
+2. Pace standby loads by the machine's idle CPU, since over a third of the work is outside the server's process.
+3. Place standbys by request rate, so that no server inherits several of the busiest tenants.
+4. Split the 110 ms between a takeover's decision and its PUT at 600 servers.
