@@ -1,4 +1,4 @@
-# Figures of builds between `0fdca77` and `a657a6ed`
+# Figures of builds between `0fdca77` and `0059abb1`
 
 These left [the manual](../docs/performance.md) when later builds were measured. Times are in ms, as median / p99, and the method was the manual's.
 
@@ -150,3 +150,39 @@ One request on a standby with no hot pages, by `cargo run --example round_trips`
 | Full-text search | 2.02; 3 | 45 to 98 |
 
 A search takes 3 to 7 with `ORDER BY rank` or a very common word. In a database of rows so small that its [sketches](../docs/architecture.md#misses) exceed the standby's budget, a list or an update takes 2 and a join 3. [journal/leaf-sketches.md](leaf-sketches.md) has the other schemas.
+
+## Losing a rack on `16a380d8`
+
+Each lost tenant's next request, from the fault to the checked answer. **The goal of 200 ms at p99 is not met:** the p99 is 301 ms, and 334 in the worst run. The figures pool three runs of `16a380d8` with five faults each, under the [conditions](../docs/performance.md#conditions), but with tenants of 200 MB to 30 GB. No first request failed.
+
+| The mix | Samples | Latency | Within 200 ms |
+|---|---|---|---|
+| **Every lost tenant** | 1,105 | **133 / 301** | **88%** |
+| Crash: `bucket`; `replicated` | 356; 319 | 125 / 321; 136 / 268 | 90%; 89% |
+| Silent: `bucket`; `replicated` | 215; 215 | 134 / 296; 142 / 290 | 88%; 83% |
+| `--long-tail`: long-tailed store latency and 20 ms handshakes, one run | 258 | 138 / 292 | 84% |
+| `--held-out`: a schema kept out of tuning, one run | 53 | 169 / 1,031 | 66% |
+| The servers of `0fdca77` | 363 | 170 / 3,182 | 57% |
+
+`0fdca77` ran alternately, three times with two faults each, with its own store and the client of `16a380d8`. Before a fault its servers used 50% of their CPU, against 41%. Size matters little: the median is 123 to 138 from 200 MB to 30 GB. The schema matters: a held-out join takes five store round trips.
+
+| Class | Samples | Latency | Within 200 ms | Hits | Store round trips; requests; kB | `0fdca77`, median |
+|---|---|---|---|---|---|---|
+| Indexed read | 424 | 102 / 225 | 97% | 12% | 0.9; 3.6; 11 | 83 |
+| List of 20 rows | 251 | 135 / 264 | 95% | 24% | 0.8; 16; 36 | 170 |
+| Join | 246 | 154 / 406 | 83% | 14% | 1.0; 31; 75 | 313 |
+| Write | 184 | 181 / 381 | 64% | 8% | 2.0; 15; 35 | 273 |
+| Full-text search | 35 | 204 / 353 | 49% | 0% | 1.7; 26; 89 | 205 |
+| Three reads in a transaction | 69 | 144 / 342 | 88% | 0% | 1.1; 20; 49 | 179 |
+| ORM page of 15 statements | 85 | 387 / 2,118 | 7% | 2% | 4.6; 53; 139 | Failed |
+
+A hit reads no page from the store; the 39 indexed reads that hit took 38 / 78. Store figures are [means](../tools/pagefill-bench/README.md#the-main-benchmark), and the p99 of under 100 samples is their maximum.
+
+**The following seconds have a longer tail.** Nearly all of their failures are `OVERLOADED`. No write had an unknown outcome, no tenant failed over from a live server, and none of 107,395 acknowledged writes was lost.
+
+| Reads of the ongoing traffic | Before the fault | The first second | The next two |
+|---|---|---|---|
+| Lost tenants | | 104 / 2,455 | 119 / 2,654; 0.3% failed |
+| The same on `0fdca77` | | 505; 14% failed | 2,980; 41% failed |
+| Other tenants | 1.8 / 12 | 4.3 / 126 | 6.7 / 298; 0.02% failed |
+| Their reads of missing pages | 72 / 395 | 81 / 189 | 92 / 260 |

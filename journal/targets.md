@@ -3,7 +3,7 @@
 Times are in ms, as median / p99. [The manual](../docs/performance.md) has the commands and conditions. Figures are of `69eea0c4` unless a section or row names another build. It differs from `16a380d8` in two removals: the pacing of group repair, and the shedding of tenants for recurring stalls.
 
 ## The main job
-`16a380d8`, three runs of `rack-loss --preset full`, unless a row says otherwise. The servers used 36 to 58% of their CPU before a fault, 41% at the median, against the targets' 50%. Only the first row has 1,000 samples.
+[Later figures](speed-changes.md) have smaller tenants. These are of `16a380d8`, three runs of `rack-loss --preset full`, unless a row says otherwise. The servers used 36 to 58% of their CPU before a fault, 41% at the median, against the targets' 50%. Only the first row has 1,000 samples.
 
 | After a rack loss | Target p99 | Figure | Result |
 |---|---|---|---|
