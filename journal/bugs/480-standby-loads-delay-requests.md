@@ -1,6 +1,6 @@
 # Bug 480: after a rack's loss, standby loads delay and fail other requests
 
-- **Status:** open. It is a regression of the fixes of bugs 362 and 366. Those stay, as their bugs timed most requests out.
+- **Status:** open. It is a regression of the fixes of bugs 362 and 366. Those stay, as without them most requests time out under overload, and new standbys hardly load.
 - **Found by:** [the main benchmark](../speed-changes.md). It measures rates, so it has no case.
 - **Symptom:** in the 3 s after a fault, other tenants' reads take 3,099 ms at p99, against 376 before those fixes. 0.4% of them and 1.6% of the lost tenants' get `OVERLOADED`, against none.
 - **Likely cause:** a standby's first load bypasses the scheduler, at 32 MB/s even under CPU pressure. That makes the runtime late, and the scheduler then shrinks the turns of requests.
