@@ -1,7 +1,8 @@
 # Bug 480: after a rack's loss, standby loads delay and fail other requests
 
 - **Status:** open. It is a regression of the fixes of bugs 362 and 366. Those stay, as without them most requests time out under overload, and new standbys hardly load.
-- **Found by:** [the main benchmark](../speed-changes.md). It measures rates, so it has no case.
+- **Found by:** [the main benchmark](../speed-changes.md).
+- **Case:** `tests/cases/overload/standby_loads_delay_requests.py`, an expected failure. It measures rates, so CI skips it. Of two runs on `2eeb6255`, one had no failed read, and the other one and a p99 of 663 ms.
 - **Symptom:** in the 3 s after a fault, other tenants' reads take 3,099 ms at p99, against 376 before those fixes. 0.4% of them and 1.6% of the lost tenants' get `OVERLOADED`, against none.
 - **Likely cause:** a standby's first load bypasses the scheduler, at 32 MB/s even under CPU pressure. That makes the runtime late, and the scheduler then shrinks the turns of requests.
 - **Tried:** one constant at a time on `2eeb6255`, with 16 servers, 512 tenants of 200 MB, and seeds 0 and 2. Cells are the p99 in ms of reads in those 3 s, and their failures.
