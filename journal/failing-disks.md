@@ -58,10 +58,6 @@ In a burst of opens, with files for about 1,500 volumes on each, servers had 1,9
 
 A test of memory began to fail by a step of 130 MB. I blamed the decoding of zero-filled pages, and smaller parts changed nothing. Page faults showed HTTP buffers: the store's pause of background work had released 15 tenants' index downloads at once. A limit of 16 MiB in flight changed nothing either; with 8 MiB in reads of 256 KiB the step is 65 MB.
 
-## What is left
-
-The checksums are mapped, so a disk that fails a read of them ends the process with `SIGBUS`, and its tenants fail over.
-
 ## Resulting limits
 
 On a nearly full disk, small merges continue, but layers accumulate until the disk has space. Eviction takes pages that were not used recently, and the tenant becomes incomplete. While disk writes fail or stall, a quarter of `--page-memory` is the page cache.

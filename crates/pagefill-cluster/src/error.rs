@@ -172,3 +172,8 @@ pub enum StartError {
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
+
+/// Returns the error of a request whose handler or SQL has panicked.
+pub(crate) fn report_panic() -> RequestError {
+    ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
+}

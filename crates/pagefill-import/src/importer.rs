@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pagefill_format::TenantName;
 use pagefill_storage::{
     BackupReport, Progress, StorageError, TenantBucket, finish_deletion, register_cutover_token,
+    run_blocking,
 };
 use pagefill_store::Store;
 use tokio::sync::{OnceCell, Semaphore};
@@ -86,11 +87,11 @@ impl<'a> Importer<'a> {
         // Checking the file can take minutes.
         self.check_tenant_absent(tenant).await?;
         let (source_path, options) = (path.clone(), self.options);
-        let image = tokio::task::spawn_blocking(move || {
+        let image = run_blocking(move || {
             let mut image = StableImage::create(&source_path, is_copy_forced)?;
             image.check(options).map(|()| image)
         })
-        .await?
+        .await
         .with_context(|| format!("cannot import {}", path.display()))?;
         image
             .upload(self.store, tenant, accepts_missing_commits, progress)

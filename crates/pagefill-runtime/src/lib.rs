@@ -7,6 +7,7 @@ mod delay_control;
 mod fair_queue;
 pub mod inline;
 mod next_flight;
+pub mod panic_scope;
 mod retry;
 mod short_slice;
 mod single_flight;

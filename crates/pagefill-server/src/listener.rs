@@ -21,6 +21,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pagefill_cluster::bind_listener;
+use pagefill_runtime::panic_scope::catch_future_panic;
 use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -99,7 +100,7 @@ impl Listener {
             let shutdown = shutdown.clone();
             let connection = serve_connection(stream, tls, router.clone(), state.clone(), shutdown);
             state.tasks.spawn(async {
-                if let Err(error) = usage.enter_scope(connection).await {
+                if let Some(Err(error)) = catch_future_panic(usage.enter_scope(connection)).await {
                     tracing::debug!(error = format!("{error:#}"), "client connection failed");
                 }
             });

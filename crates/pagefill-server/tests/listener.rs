@@ -60,6 +60,15 @@ async fn shutdown_waits_for_a_request_in_progress() {
 }
 
 #[tokio::test]
+async fn panic_of_a_handler_is_contained() {
+    let handler = async || pagefill_runtime::panic_scope::is_panic_contained().to_string();
+    let (url, ..) = start_server(Router::new().route("/scope", get(handler)));
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let response = client.get(format!("{url}/scope")).send().await.unwrap();
+    assert_eq!(response.text().await.unwrap(), "true");
+}
+
+#[tokio::test]
 async fn root_serves_the_status_page_and_websockets() {
     let (url, ..) = start_server(Router::new());
     let client = reqwest::Client::builder().no_proxy().build().unwrap();

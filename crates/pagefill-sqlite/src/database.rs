@@ -11,7 +11,10 @@ use std::{
 use futures::future::BoxFuture;
 use pagefill_format::Txid;
 use pagefill_hrana::{StreamRequest, StreamResult};
-use pagefill_runtime::inline::{InlineAbort, run_inline};
+use pagefill_runtime::{
+    inline::{InlineAbort, run_inline},
+    panic_scope::catch_panic,
+};
 use pagefill_sql::{
     Access, FaultScope, HeapReserveScope, Intent, Limits, Pacer, Session, set_temporary_file_tenant,
 };
@@ -379,7 +382,9 @@ impl Database {
             return Ok(connection);
         }
         self.has_connection.store(true, Relaxed);
-        self.create_connection(self.options.max_transaction_bytes, pacer)
+        // A standby parses the tenant's schema in a background task.
+        catch_panic(|| self.create_connection(self.options.max_transaction_bytes, pacer))
+            .unwrap_or(Err(FileError::Panicked))
     }
 
     pub(crate) fn create_connection(

@@ -682,8 +682,13 @@ impl DatabaseFile for LiveFile {
             FileError::NotOwner
                 | FileError::Volume(VolumeError::SnapshotExpired | VolumeError::Closed)
         );
+        // The call has ended at an unknown point, so the statement reads and commits nothing more.
+        let has_panicked = matches!(error, FileError::Panicked);
         if !self.has_failed_read {
-            self.last_error = Some(error);
+            (self.last_error, self.has_failed_read) = (Some(error), has_panicked);
+        }
+        if has_panicked {
+            self.record_failed_read();
         }
     }
 }

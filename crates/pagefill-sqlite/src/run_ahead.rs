@@ -11,6 +11,7 @@ use std::{
 
 use pagefill_format::{PageSource, btree::read_u32};
 use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult};
+use pagefill_runtime::panic_scope::catch_panic;
 use pagefill_sql::{
     Access, ClientProfile, FaultScope, Intent, SchemaSource, Session, StoredSql, classify_requests,
 };
@@ -188,9 +189,14 @@ impl RunAhead {
 
     /// Runs `workload` against the local pages, and returns the pages that it would have to wait for.
     pub fn speculate(&self, workload: &Workload, budget: Budget) -> PredictedMisses {
-        if !self.is_enabled() {
-            return PredictedMisses::default();
-        }
+        // A background task may run a tenant's SQL here, on each of its servers.
+        (self.is_enabled())
+            .then(|| catch_panic(|| self.run_passes(workload, budget)))
+            .flatten()
+            .unwrap_or_default()
+    }
+
+    fn run_passes(&self, workload: &Workload, budget: Budget) -> PredictedMisses {
         let started_at = Instant::now();
         let _scope = TenantScope::enter(self.volume.get_tenant());
         let _faults = FaultScope::enter();

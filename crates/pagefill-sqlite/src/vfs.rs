@@ -7,12 +7,12 @@ mod temporary_database;
 use std::{
     cell::Cell,
     ffi::{CStr, c_char, c_int, c_void},
-    panic::{AssertUnwindSafe, catch_unwind},
     ptr, slice,
     sync::{Arc, LazyLock},
     time::Duration,
 };
 
+use pagefill_runtime::panic_scope::catch_panic;
 use pagefill_sql::{CANCELLATION_CAUSE, Fault, record_fault};
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
@@ -80,6 +80,8 @@ pub enum FileError {
     Open(String),
     #[error("cannot open a connection: the tenant has used its share of max-sqlite-heap-size")]
     HeapFull,
+    #[error("the server has failed on a bug; its log has the panic")]
+    Panicked,
 }
 
 impl FileError {
@@ -270,9 +272,9 @@ unsafe fn call_file(
 ) -> c_int {
     // SAFETY: guaranteed by the caller.
     let mut file = unsafe { &(*handle.cast::<OpenFile>()).file }.lock();
-    let code = match catch_unwind(AssertUnwindSafe(|| operation(&mut *file))) {
-        Ok(Ok(())) => ffi::SQLITE_OK,
-        Ok(Err(error)) => {
+    let code = match catch_panic(|| operation(&mut *file)).unwrap_or(Err(FileError::Panicked)) {
+        Ok(()) => ffi::SQLITE_OK,
+        Err(error) => {
             let code = match error {
                 FileError::StaleSnapshot | FileError::LockTimeout(_) => ffi::SQLITE_BUSY,
                 _ if error.is_full() => ffi::SQLITE_FULL,
@@ -281,7 +283,6 @@ unsafe fn call_file(
             file.record_error(error);
             code
         }
-        Err(_) => error_code,
     };
     match (code, error_code) {
         (ffi::SQLITE_OK, _) | (ffi::SQLITE_BUSY, ffi::SQLITE_IOERR_LOCK) => {}
@@ -465,6 +466,8 @@ mod tests {
         committed: Vec<u8>,
         current: Vec<u8>,
         commit_error: Option<FileError>,
+        should_panic: bool,
+        last_error: Option<FileError>,
     }
 
     impl DatabaseFile for MemoryFile {
@@ -477,6 +480,7 @@ mod tests {
         }
 
         fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
+            assert!(!self.should_panic, "planted");
             let bytes = (self.current).get(offset as usize..offset as usize + buffer.len());
             Ok(bytes.map(|bytes| buffer.copy_from_slice(bytes)).is_some())
         }
@@ -506,6 +510,20 @@ mod tests {
         fn unlock(&mut self, _keeps_read: bool) {
             self.current = self.committed.clone();
         }
+
+        fn record_error(&mut self, error: FileError) {
+            self.last_error = Some(error);
+        }
+    }
+
+    #[test]
+    fn panic_in_a_read_is_recorded_as_an_error_of_the_file() {
+        let file = Arc::new(Mutex::new(MemoryFile::default()));
+        let connection = open_connection(file.clone()).unwrap();
+        connection.execute_batch("CREATE TABLE t (id)").unwrap();
+        file.lock().should_panic = true;
+        connection.execute_batch("SELECT * FROM t").unwrap_err();
+        assert!(matches!(file.lock().last_error, Some(FileError::Panicked)));
     }
 
     #[test]

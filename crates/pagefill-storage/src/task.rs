@@ -5,6 +5,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
+use pagefill_runtime::panic_scope::{PanicScope, is_panic_contained};
 use tokio::{runtime::Handle, sync::oneshot, task::JoinHandle};
 
 /// Receives the bytes done so far and the bytes in all.
@@ -42,6 +43,12 @@ pub async fn run_blocking_with_priority<T: Send + 'static>(
     is_low_priority: bool,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
+    // The caller resumes a panic, which does not run the panic hook again.
+    let is_contained = is_panic_contained();
+    let work = move || {
+        let _scope = PanicScope::enter(is_contained);
+        work()
+    };
     let Some(executor) = EXECUTOR.get() else {
         return join_task(tokio::task::spawn_blocking(work)).await;
     };

@@ -18,6 +18,7 @@ mod metrics;
 mod migrate;
 mod operate;
 mod output;
+mod panic_hook;
 mod process;
 mod provision;
 mod proxy;

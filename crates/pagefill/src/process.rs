@@ -18,6 +18,7 @@ use tracing_subscriber::{EnvFilter, prelude::*};
 use crate::allocator::collect_thread_heap_if_due;
 use crate::blocking_pool::BlockingPool;
 use crate::log_queue::LogQueue;
+use crate::panic_hook::{install_panic_hook, remove_panic_hook};
 
 /// A query that waits for a missing page occupies a blocking thread, and a rack loss makes about
 /// a thousand wait at once.
@@ -80,6 +81,7 @@ impl ProcessOptions {
             Some(queue) => self.initialize_logging("info", BoxMakeWriter::new(queue.clone()))?,
             None => self.initialize_logging("warn", BoxMakeWriter::new(io::stderr))?,
         }
+        log_queue.iter().cloned().for_each(install_panic_hook);
         let maximum = getrlimit(Resource::Nofile).maximum;
         if let Err(error) = setrlimit(
             Resource::Nofile,
@@ -120,6 +122,7 @@ impl ProcessOptions {
         let pool = BlockingPool::create_static(runtime.handle().clone(), MAX_BLOCKING_THREAD_COUNT);
         pagefill_storage::install_blocking_executor(pool);
         let result = runtime.block_on(command);
+        remove_panic_hook();
         pool.close();
         // Dropping the runtime would wait for blocking threads, which may be waiting for the store.
         // Not waiting at all would detach threads while they exit, which can crash glibc.

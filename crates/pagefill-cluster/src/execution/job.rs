@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
-use pagefill_runtime::inline::InlineAbort;
+use pagefill_runtime::{inline::InlineAbort, panic_scope::catch_panic};
 use pagefill_sql::{Access, Intent, has_schema_change};
 use pagefill_sqlite::{FileError, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::{run_blocking, run_blocking_with_priority};
@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorKind, RequestError, report_panic},
     execution::{
         Executor,
         keys::RequestName,
@@ -149,7 +149,23 @@ impl Job {
     }
 
     /// Takes `write_guard` if there is one, and puts back any guard that the request has finished with.
-    pub fn run(mut self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+    pub fn run(self, write_guard: &mut Option<WriteGuard>) -> Result<Outcome, RequestError> {
+        let replica = self.replica.clone();
+        catch_panic(|| self.execute_pipeline(write_guard)).unwrap_or_else(|| {
+            // Reads would wait for a commit that the panic has kept from the log.
+            let head_txid = replica.volume.get_head_txid();
+            if (replica.get_owner()).is_some_and(|owner| owner.commits.lock().last_txid < head_txid)
+            {
+                replica.driver.spawn_closure(replica.clone());
+            }
+            Err(report_panic())
+        })
+    }
+
+    fn execute_pipeline(
+        mut self,
+        write_guard: &mut Option<WriteGuard>,
+    ) -> Result<Outcome, RequestError> {
         let database = &self.replica.database;
         let (write_access, write_checks) = (self.owner.as_ref())
             .map(|(owner, name)| {
@@ -308,7 +324,7 @@ impl WriterQueue {
 }
 
 impl Owner {
-    /// Runs `job` with the write lock. After an error it has not committed.
+    /// Runs `job` with the write lock. After an error other than that of a panic it has not committed.
     pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
         let ((sender, mut outcome), lease) = (oneshot::channel(), job.lease.clone());
         let deadline = job.start_deadline;
@@ -318,13 +334,10 @@ impl Owner {
             .0
             .lock()
             .push_back(writer.clone());
-        let report_panic = |_| {
-            ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
-        };
         while writer.lock().is_some() {
             let error = tokio::select! {
                 biased;
-                outcome = &mut outcome => return outcome.map_err(report_panic)?,
+                outcome = &mut outcome => return outcome.map_err(|_| report_panic())?,
                 () = self.stepped_down.cancelled() => {
                     ErrorKind::Unavailable.with_message("the owner has stepped down")
                 }
@@ -343,7 +356,7 @@ impl Owner {
                 return Err(error);
             }
         }
-        outcome.await.map_err(report_panic)?
+        outcome.await.map_err(|_| report_panic())?
     }
 }
 

@@ -1,23 +1,24 @@
 //! Passes each peer request to its subsystem.
 
-use std::{panic::AssertUnwindSafe, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use pagefill_format::TenantName;
+use pagefill_runtime::panic_scope::catch_future_panic;
 use pagefill_storage::run_blocking;
 use pagefill_volume::Volume;
 use tokio::{task::JoinHandle, time::Instant};
 
 use crate::{
-    error::RequestError,
+    error::{RequestError, report_panic},
     execution::metering::is_spool_read,
     message::{
         Attempt, Pipeline, Reply, Request, TenantRequest,
         idempotency::IdempotencyKey,
         wire::{Message, Response},
     },
-    node::{Node, local_read::report_panic},
+    node::Node,
     peers::{
         inbound::{Dispatcher, RequestContext},
         request_lease::{LeaseGrantor, RequestLease},
@@ -281,17 +282,18 @@ impl Dispatcher for Node {
         // A spawn copies its future ten times, so this one is boxed.
         tokio::spawn(Box::pin(async move {
             // A panic is final for the request: a retry in a new epoch would only panic again.
-            let result = AssertUnwindSafe(self.handle_request(request, context))
-                .catch_unwind()
-                .await;
+            let result = catch_future_panic(self.handle_request(request, context)).await;
             result
-                .unwrap_or_else(|_| Err(report_panic()))
+                .unwrap_or_else(|| Err(report_panic()))
                 .unwrap_or_else(Reply::Failed)
         }))
     }
 
     fn answer_command(self: Arc<Self>, message: Message) -> BoxFuture<'static, Response> {
-        Box::pin(async move { self.handle_command(message).await })
+        Box::pin(async move {
+            let response = catch_future_panic(self.handle_command(message)).await;
+            response.unwrap_or_else(|| Response::from_error(report_panic()))
+        })
     }
 }
 

@@ -1,14 +1,15 @@
 //! Answers a read of a tenant that this server owns in the caller's task, without the router.
 
-use std::{panic::AssertUnwindSafe, pin::pin};
+use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
 use pagefill_format::TenantName;
+use pagefill_runtime::panic_scope::catch_future_panic;
 use tokio::time::Instant;
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{RequestError, report_panic},
     execution::metering::is_spool_read,
     message::{
         Pipeline, Reply,
@@ -79,11 +80,6 @@ impl Node {
         known_route: Option<Route>,
     ) -> Result<Reply, RequestError> {
         let read = (self.answer_read(tenant, parsed.create_message(grant), known_route)).boxed();
-        let result = AssertUnwindSafe(read).catch_unwind().await;
-        result.map_err(|_| report_panic())?
+        catch_future_panic(read).await.ok_or_else(report_panic)?
     }
-}
-
-pub(super) fn report_panic() -> RequestError {
-    ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")
 }

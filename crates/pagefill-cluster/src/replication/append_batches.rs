@@ -5,7 +5,6 @@
 
 use std::{
     collections::HashMap,
-    panic::AssertUnwindSafe,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -13,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::join_all};
+use futures::future::join_all;
 use pagefill_format::{NodeIdentity, TenantName};
 use pagefill_protocol::{Event, MemberId};
 use parking_lot::Mutex;
@@ -200,8 +199,7 @@ impl Replication {
     ) -> Response {
         let answer = async |(tenant, request)| {
             let driver = self.get_driver(&tenant);
-            let reply = AssertUnwindSafe(driver.answer_request(sender, request));
-            reply.catch_unwind().await.ok()
+            Some(driver.answer_request(sender, request).await)
         };
         Response::GroupBatch(join_all(requests.into_iter().map(answer)).await)
     }

@@ -200,6 +200,12 @@ impl GroupDriver {
             .is_some_and(|replication| replication.is_backlog_over_budget(&self.tenant))
     }
 
+    pub fn spawn_closure(&self, replica: Arc<Replica>) {
+        if let Some(replication) = self.replication.upgrade() {
+            replication.spawn_closure(replica);
+        }
+    }
+
     fn record_membership(&self, epoch: Epoch) {
         if let Some(replication) = self.replication.upgrade() {
             replication.wal.record_membership(&self.tenant, epoch);

@@ -1,9 +1,8 @@
 //! A statement's current row, as values or as JSON.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use bytesize::ByteSize;
 use pagefill_hrana::{Error, Value};
+use pagefill_runtime::panic_scope::catch_panic;
 use rusqlite::Row;
 use rusqlite::types::ValueRef;
 use serde::Serialize;
@@ -13,7 +12,7 @@ use crate::ClientProfile;
 /// `rusqlite` panics when SQLite cannot allocate a text. Unwinding any further
 /// would lose track of the commits of the request's earlier statements.
 pub(crate) fn catch_allocation_failure<T>(read: impl FnOnce() -> T) -> Result<T, Error> {
-    catch_unwind(AssertUnwindSafe(read)).map_err(|_| Error::new("SQLITE_NOMEM", "out of memory"))
+    catch_panic(read).ok_or_else(|| Error::new("SQLITE_NOMEM", "out of memory"))
 }
 
 pub(crate) fn write_json(json: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {

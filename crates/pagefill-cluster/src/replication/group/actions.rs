@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use pagefill_format::{Epoch, NodeIdentity, Ownership, Successor, TenantName};
 use pagefill_protocol::{Action, Event, MemberId, Now};
-use pagefill_runtime::RetryPolicy;
+use pagefill_runtime::{RetryPolicy, panic_scope::PanicScope};
 use pagefill_storage::{Layer, Log, LogHead, Notice, TenantBucket};
 use pagefill_store::Priority;
 use pagefill_volume::DecodedChanges;
@@ -172,6 +172,8 @@ impl GroupDriver {
         let Some(replication) = self.replication.upgrade() else {
             return;
         };
+        // A panic loses the remaining actions, so it is fatal in a request's handler too.
+        let _scope = PanicScope::enter(false);
         let replica = state.replica.upgrade();
         let mut is_damaged = false;
         for action in state.machine.step(event, replication.read_clock()) {

@@ -82,9 +82,7 @@ impl GroupDriver {
     fn fire_timer(self: &Arc<Self>, key: TimerKey) {
         let mut state = self.state.lock();
         if state.timer.take_if(|timer| *timer == key).is_some() {
-            // A panic for one tenant must not end the timers of the others.
-            let step = std::panic::AssertUnwindSafe(|| self.step(&mut state, Event::Tick, None));
-            _ = std::panic::catch_unwind(step);
+            self.step(&mut state, Event::Tick, None);
         }
     }
 }

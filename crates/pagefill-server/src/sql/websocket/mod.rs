@@ -23,6 +23,7 @@ use pagefill_cluster::{Grant, run_parser};
 use pagefill_format::TenantName;
 use pagefill_hrana::Error;
 use pagefill_hrana::keys::{DEADLINE_HEADER, KEY_HEADER};
+use pagefill_runtime::panic_scope::catch_future_panic;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::json;
@@ -143,7 +144,7 @@ pub(super) async fn accept_upgrade(
         .max_frame_size(MAX_REQUEST_BYTES)
         .on_upgrade(|socket| async move {
             read_limit.set(MAX_UNCONFIRMED_BYTES);
-            serve_socket(socket, state, tenant, read_limit, usage).await;
+            catch_future_panic(serve_socket(socket, state, tenant, read_limit, usage)).await;
             drop(task_token);
         }))
 }

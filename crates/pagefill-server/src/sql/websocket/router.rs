@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use pagefill_hrana::{Batch, Error, SqlSource, SqlText, Stmt, StreamRequest};
+use pagefill_runtime::panic_scope::catch_future_panic;
 use pagefill_sql::StoredSql;
 use serde::Deserialize;
 use tokio::sync::mpsc;
@@ -285,7 +286,8 @@ impl Router {
             tenant: self.socket.tenant.clone(),
             baton: None,
         };
-        (self.socket.state.tasks).spawn(serve_stream(stream, jobs, self.socket.clone()));
+        let task = serve_stream(stream, jobs, self.socket.clone());
+        (self.socket.state.tasks).spawn(catch_future_panic(task));
         self.streams.insert(stream_id, sender);
         Ok(())
     }
