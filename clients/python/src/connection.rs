@@ -12,6 +12,7 @@ use pyo3::types::PyIterator;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::errors::{ProgrammingError, convert_error};
+use crate::interpreter::{get_next_item, release_object};
 use crate::operation::{Operation, Output, Task, block_on, is_paused, run_blocking, run_paused};
 use crate::process::Executor;
 use crate::statement::Statement;
@@ -219,12 +220,13 @@ fn collect_chunk(
     let (adapter, started_at) = (Adapter::new(iterator.py())?, Instant::now());
     let mut byte_count = 0;
     // A call from the iterator would overtake the sets that it has already returned.
-    let mut iterator = iterator.clone();
-    while let Some(parameters) = match chunk.is_empty() {
-        true => iterator.next(),
-        false => run_paused(connection_id, || iterator.next()),
+    while let Some(item) = match chunk.is_empty() {
+        true => get_next_item(iterator)?,
+        false => run_paused(connection_id, || get_next_item(iterator))?,
     } {
-        let parameters = statement.bind(&parameters?, &adapter)?;
+        let parameters = statement.bind(&item, &adapter);
+        release_object(item);
+        let parameters = parameters?;
         byte_count += 32 + parameters.estimate_bytes();
         chunk.push(parameters);
         if byte_count > CHUNK_BYTES || started_at.elapsed() > CHUNK_DURATION {

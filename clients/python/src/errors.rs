@@ -1,10 +1,14 @@
 //! Raises the exceptions of `sqlite3`.
 
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+use crate::interpreter::call_function;
 
 pyo3::import_exception!(sqlite3, ProgrammingError);
 
 pub fn convert_error(py: Python<'_>, error: &pagefill_client::Error) -> PyErr {
+    static CREATE_ERROR: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let arguments = (
         error.code(),
         error.message(),
@@ -12,8 +16,8 @@ pub fn convert_error(py: Python<'_>, error: &pagefill_client::Error) -> PyErr {
         error.raw_code(),
         error.is_retryable(),
     );
-    let module = py.import("pagefill._errors");
-    match module.and_then(|module| module.call_method1("create_error", arguments)) {
+    let function = CREATE_ERROR.import(py, "pagefill._errors", "create_error");
+    match function.and_then(|function| call_function(function, arguments)) {
         Ok(exception) => PyErr::from_value(exception),
         Err(error) => error,
     }

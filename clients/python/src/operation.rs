@@ -10,10 +10,11 @@ use std::time::Duration;
 use pagefill_client::QueryResult;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
+use crate::completions::CompletionQueue;
 use crate::errors::{ProgrammingError, convert_error};
 use crate::values::convert_result;
 
@@ -66,12 +67,7 @@ pub fn block_on<T: Send>(
     runtime: &Runtime,
     future: impl Future<Output = T> + Send,
 ) -> T {
-    let run = || runtime.block_on(future);
-    py.detach(|| match Handle::try_current() {
-        // A finalizer can run on the background thread of asyncio, where `block_on` would panic.
-        Ok(_) => std::thread::scope(|scope| scope.spawn(run).join().unwrap()),
-        Err(_) => run(),
-    })
+    py.detach(|| runtime.block_on(future))
 }
 
 /// A signal handler's exception, such as `KeyboardInterrupt`, drops `operation`.
@@ -129,9 +125,9 @@ impl Task {
 
 #[pymethods]
 impl Task {
-    /// Returns whether the result is ready. Otherwise calls `callback` on another thread once it is.
-    fn start(&self, py: Python<'_>, callback: Py<PyAny>) -> bool {
-        let state = self.state.clone();
+    /// Returns whether the result is ready. Otherwise adds `task_id` to `queue` once it is.
+    fn start(&self, py: Python<'_>, queue: &CompletionQueue, task_id: u64) -> bool {
+        let (state, channel) = (self.state.clone(), queue.channel.clone());
         // With the first poll on this thread, a rollback takes effect before it can be cancelled.
         let poll_first = || {
             let _context = self.runtime.enter();
@@ -142,8 +138,7 @@ impl Task {
         }
         let handle = self.runtime.spawn(async move {
             poll_fn(|context| state.lock().unwrap().poll(context)).await;
-            // The callback fails if the event loop is closed, and then nothing awaits the result.
-            Python::try_attach(move |py| drop(callback.into_bound(py).call0()));
+            channel.report_completion(task_id);
         });
         *self.abort_handle.lock().unwrap() = Some(handle.abort_handle());
         false

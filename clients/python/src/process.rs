@@ -4,16 +4,13 @@
 //! an inherited socket there would remove it from the parent's runtime.
 
 use std::collections::HashMap;
-use std::sync::{Mutex, mpsc};
-use std::time::Duration;
+use std::sync::Mutex;
 
 use pagefill_client::Client;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::errors::convert_error;
-
-const CALLBACK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Locked only while the GIL is held, and so never during `os.fork`.
 static EXECUTORS: Mutex<Vec<&'static Executor>> = Mutex::new(Vec::new());
@@ -82,19 +79,5 @@ impl Executor {
         };
         (self.clients.lock().unwrap()).insert(root_certificates.clone(), client.clone());
         Ok(client)
-    }
-}
-
-/// Returns once the background thread has left the callback that it is running, if any. The
-/// interpreter's finalization would end that thread inside Rust frames, which aborts the process.
-#[pyfunction]
-pub fn wait_for_callbacks(py: Python<'_>) {
-    let is_background = |executor: &&Executor| executor.is_async() && !executor.is_inherited();
-    let executor = (EXECUTORS.lock().unwrap().iter().copied()).find(is_background);
-    if let Some(executor) = executor {
-        // The runtime has one thread, so this task follows the callback.
-        let (sender, receiver) = mpsc::channel();
-        executor.runtime.spawn(async move { sender.send(()) });
-        py.detach(move || _ = receiver.recv_timeout(CALLBACK_TIMEOUT));
     }
 }

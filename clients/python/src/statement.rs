@@ -9,9 +9,11 @@ use pagefill_hrana::lexer::{
 };
 use pyo3::exceptions::PyLookupError;
 use pyo3::prelude::*;
-use pyo3::types::{PyList, PyMapping, PyTuple};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyList, PyMapping, PyTuple};
 
 use crate::errors::ProgrammingError;
+use crate::interpreter::call_function;
 use crate::values::Adapter;
 
 #[pyclass(frozen)]
@@ -60,13 +62,19 @@ impl Statement {
 impl Statement {
     /// The server checks the length of a sequence.
     pub fn bind(&self, parameters: &Bound<'_, PyAny>, adapter: &Adapter) -> PyResult<Parameters> {
+        static LEN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let is_plain_sequence = parameters.is_exact_instance_of::<PyTuple>()
             || parameters.is_exact_instance_of::<PyList>();
-        let values = if !is_plain_sequence && parameters.cast::<PyMapping>().is_ok() {
-            self.look_up_values(parameters, adapter)?
-        } else if is_plain_sequence || parameters.get_type().hasattr("__getitem__")? {
+        let values = if is_plain_sequence {
             (0..parameters.len()?)
                 .map(|index| adapter.convert_parameter(&parameters.get_item(index)?, index + 1))
+                .collect::<PyResult<_>>()?
+        } else if is_mapping(parameters)? {
+            self.look_up_values(parameters, adapter)?
+        } else if parameters.get_type().hasattr("__getitem__")? {
+            let len = LEN.import(parameters.py(), "builtins", "len")?;
+            (0..call_function(len, (parameters,))?.extract::<usize>()?)
+                .map(|index| adapter.convert_parameter(&get_item(parameters, index)?, index + 1))
                 .collect::<PyResult<_>>()?
         } else {
             return Err(ProgrammingError::new_err(
@@ -89,7 +97,7 @@ impl Statement {
                      has only names)."
                 )));
             };
-            match mapping.get_item(&name[1..]) {
+            match get_item(mapping, &name[1..]) {
                 Ok(object) => adapter.convert_parameter(&object, number),
                 Err(error) if error.is_instance_of::<PyLookupError>(mapping.py()) => {
                     Err(ProgrammingError::new_err(format!(
@@ -101,6 +109,29 @@ impl Statement {
         };
         (1..).zip(names).map(look_up).collect()
     }
+}
+
+fn is_mapping(object: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static ISINSTANCE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if object.is_instance_of::<PyDict>() {
+        return Ok(true);
+    }
+    let isinstance = ISINSTANCE.import(object.py(), "builtins", "isinstance")?;
+    call_function(isinstance, (object, object.py().get_type::<PyMapping>()))?.is_truthy()
+}
+
+fn get_item<'py>(
+    container: &Bound<'py, PyAny>,
+    key: impl IntoPyObject<'py>,
+) -> PyResult<Bound<'py, PyAny>> {
+    static GETITEM: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if container.is_exact_instance_of::<PyDict>() {
+        return container.get_item(key);
+    }
+    call_function(
+        GETITEM.import(container.py(), "operator", "getitem")?,
+        (container, key),
+    )
 }
 
 /// Numbers the placeholders of `sql` as SQLite does. A plain `?` has no name.

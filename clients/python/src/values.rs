@@ -10,6 +10,7 @@ use pyo3::types::{
 };
 
 use crate::errors::ProgrammingError;
+use crate::interpreter::{call_function, run_without_collection};
 
 /// Applies the adapters that are registered with `sqlite3`.
 pub struct Adapter {
@@ -49,7 +50,7 @@ impl Adapter {
         }
         let protocol = PROTOCOL.import(object.py(), "sqlite3", "PrepareProtocol")?;
         let adapt = ADAPT.import(object.py(), "sqlite3", "adapt")?;
-        convert_adapted(&adapt.call1((object, protocol, object))?, number)
+        convert_adapted(&call_function(adapt, (object, protocol, object))?, number)
     }
 }
 
@@ -70,7 +71,7 @@ fn convert_adapted(object: &Bound<'_, PyAny>, number: usize) -> PyResult<Value> 
     } else if let Ok(bytes) = object.cast::<PyBytes>() {
         let value = bytes.as_bytes().to_owned();
         Value::Blob { value }
-    } else if let Ok(view) = PyMemoryView::from(object) {
+    } else if let Ok(view) = call_function(&object.py().get_type::<PyMemoryView>(), (object,)) {
         if !view.getattr("c_contiguous")?.is_truthy()? {
             return Err(PyBufferError::new_err(format!(
                 "the buffer of parameter {number} is not C-contiguous"
@@ -88,6 +89,10 @@ fn convert_adapted(object: &Bound<'_, PyAny>, number: usize) -> PyResult<Value> 
 /// Returns `(columns, rows, has_invalid_text, affected_row_count, last_insert_rowid)`. Text that is
 /// not valid UTF-8 becomes a `bytearray`, which no other value does.
 pub fn convert_result(py: Python<'_>, result: QueryResult) -> PyResult<Py<PyAny>> {
+    run_without_collection(py, || create_result(py, result))
+}
+
+fn create_result(py: Python<'_>, result: QueryResult) -> PyResult<Py<PyAny>> {
     let mut has_invalid_text = false;
     let rows = PyList::empty(py);
     for row in result.rows {

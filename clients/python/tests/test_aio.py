@@ -1,6 +1,7 @@
 """The asyncio interface."""
 
 import asyncio
+import os
 import sqlite3
 
 import pagefill.aio
@@ -29,6 +30,28 @@ def test_statements_and_transactions(url: str) -> None:
 
     asyncio.run(run())
     assert list_values(url) == [1, 2, 3]
+
+
+def test_execute_insert_returns_the_rowid_of_its_own_task(url: str) -> None:
+    async def run() -> None:
+        async with pagefill.aio.connect(url) as connection:
+            connection.row_factory = sqlite3.Row
+            calls = [connection.execute_insert(INSERT, [value]) for value in range(5)]
+            rowids = [row["last_insert_rowid()"] for row in await asyncio.gather(*calls)]
+            rows = await connection.execute_fetchall("SELECT rowid, value FROM t ORDER BY value")
+            assert list(map(tuple, rows)) == list(zip(rowids, range(5), strict=True))
+
+    asyncio.run(run())
+
+
+def test_closed_event_loop_keeps_no_descriptor(url: str) -> None:
+    connection = asyncio.run(pagefill.aio.connect(url))
+    assert asyncio.run(connection.execute_fetchall("SELECT 1")) == [(1,)]
+    descriptor_count = len(os.listdir("/dev/fd"))
+    for _ in range(50):
+        assert asyncio.run(connection.execute_fetchall("SELECT 1")) == [(1,)]
+    # The client may have opened a socket for a ping.
+    assert len(os.listdir("/dev/fd")) < descriptor_count + 10
 
 
 def test_waiting_writers_do_not_block_the_event_loop(url: str) -> None:

@@ -3,7 +3,7 @@
 from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import run_python
 
-CASES = [Case(bug=415, expected_failure="these are missing")]
+CASES = [Case(bug=415)]
 
 PROGRAM = """
 import json, os

@@ -9,7 +9,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 from support.tenant import start_tenant
 
-CASES = [Case(bug=390, expected_failure="got STREAM_EXPIRED", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=390)]
 
 PYTHON_SOURCE = """
 import asyncio, ctypes, json, os

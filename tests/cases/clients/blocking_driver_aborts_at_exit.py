@@ -13,7 +13,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command
 from support.tenant import start_tenant
 
-CASES = [Case(bug=473, expected_failure="expected exit status 0 in")]
+CASES = [Case(bug=473)]
 RUN_COUNT = 20
 
 PYTHON_SOURCE = """

@@ -6,15 +6,14 @@ stays applied, so roll back after any cancellation.
 
 from __future__ import annotations
 
-import asyncio
-import atexit
 import sqlite3
 from collections.abc import Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._base_connection import BaseConnection, Parameters, parse_isolation_level
 from ._base_cursor import NO_ROW, BaseCursor
-from ._native import Task, wait_for_callbacks
+from ._native import Task
+from ._task_waiter import get_task_waiter
 
 if TYPE_CHECKING:
     from typing_extensions import Self
@@ -22,8 +21,6 @@ if TYPE_CHECKING:
 __all__ = ["Connection", "Cursor", "connect"]
 
 ResourceT = TypeVar("ResourceT", "Connection", "Cursor")
-
-atexit.register(wait_for_callbacks)
 
 
 class Opening(Coroutine[Any, Any, ResourceT], Generic[ResourceT]):
@@ -104,14 +101,7 @@ class Connection(BaseConnection):
     _is_async = True
 
     async def _complete(self, result: Task) -> Any:
-        loop, is_finished = asyncio.get_running_loop(), asyncio.Event()
-        try:
-            if not result.start(lambda: loop.call_soon_threadsafe(is_finished.set)):
-                await is_finished.wait()
-        except BaseException:
-            result.cancel()
-            raise
-        return result.take_result()
+        return await get_task_waiter().run_task(result)
 
     def _create_cursor(self) -> Cursor:
         self._get_native()
@@ -124,6 +114,16 @@ class Connection(BaseConnection):
 
     def execute(self, sql: str, parameters: Parameters | None = None) -> Opening[Cursor]:
         return Opening(self._create_cursor().execute(sql, parameters))
+
+    async def execute_insert(self, sql: str, parameters: Parameters | None = None) -> Any:
+        """Runs `sql`, and returns the row of `SELECT last_insert_rowid()`."""
+        cursor = await self.execute(sql, parameters)
+        # A second request could follow the insertion of another task.
+        cursor._set_rows((("last_insert_rowid()", None),), [(cursor.lastrowid,)], False)
+        return await cursor.fetchone()
+
+    async def execute_fetchall(self, sql: str, parameters: Parameters | None = None) -> list[Any]:
+        return await (await self.execute(sql, parameters)).fetchall()
 
     def executemany(self, sql: str, parameter_sets: Iterable[Parameters]) -> Opening[Cursor]:
         return Opening(self._create_cursor().executemany(sql, parameter_sets))
