@@ -9,7 +9,7 @@ from support.sql import generate_series
 from support.tenant import start_group
 from support.websocket import HranaSocket
 
-CASES = [Case(bug=407, expected_failure="RESPONSE_TOO_LARGE", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=407)]
 QUERY = f"{generate_series(9000)} SELECT hex(randomblob(1000)) FROM series"
 
 

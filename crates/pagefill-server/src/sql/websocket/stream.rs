@@ -1,7 +1,5 @@
-//! The task that runs the requests of one WebSocket stream, in order, as backend pipelines.
+//! The task that runs the requests of one WebSocket stream, in order, each as a backend pipeline.
 
-use std::collections::VecDeque;
-use std::iter::zip;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,14 +18,13 @@ use super::SocketState;
 use super::output::Responder;
 use crate::ApiError;
 use crate::buffer_budget::Reservation;
-use crate::sql::stream::{BackendStream, Cursor, RawResult, report_spool_error};
+use crate::sql::stream::{BackendStream, Cursor, report_spool_error};
 
 /// Shorter than the time after which the backend expires an idle stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a statement that only sets up its stream waits for a `close_stream` that was sent with it.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 const CLOSE_RESPONSE: &str = r#"{"type":"close_stream"}"#;
-const MAX_PIPELINE_LENGTH: usize = 64;
 /// A `fetch_cursor` response ends with the entry that reaches this size.
 const FETCH_BYTES: usize = 1 << 20;
 
@@ -126,7 +123,7 @@ struct StreamTask {
     grant: Grant,
     /// When the latest backend call began that has accepted `grant` for `cursor`.
     grant_checked_at: Option<Instant>,
-    /// Of the running job, or of the first in its pipeline.
+    /// Of the running job.
     job_arrived_at: Instant,
     cursor: Option<Cursor>,
     /// Makes a shutdown wait for the rest of `cursor`, as for a transaction.
@@ -142,26 +139,35 @@ struct StreamTask {
 
 impl StreamTask {
     async fn serve_jobs(&mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
+        let mut next_job = None;
         loop {
-            let mut queued_jobs = Vec::new();
-            let idle_transaction =
-                (self.stream.has_transaction()).then(|| self.socket.flow.track_idle_transaction());
-            let receive = jobs.recv_many(&mut queued_jobs, MAX_PIPELINE_LENGTH);
-            match timeout(KEEPALIVE_INTERVAL, receive).await {
-                Ok(0) => break,
-                Ok(_) => {}
+            let Some(job) = (match next_job.take() {
+                None => self.receive_job(&mut jobs).await,
+                job => job,
+            }) else {
+                return;
+            };
+            next_job = tokio::select! {
+                biased;
+                next_job = jobs.recv() => next_job,
+                () = self.wait_for_close(&job) => jobs.try_recv().ok(),
+            };
+            self.run_job(job, &mut next_job).await;
+        }
+    }
+
+    /// Waits for the next of `jobs`, and meanwhile keeps the stream alive.
+    async fn receive_job(&mut self, jobs: &mut mpsc::UnboundedReceiver<Job>) -> Option<Job> {
+        if let Ok(job) = jobs.try_recv() {
+            return Some(job);
+        }
+        let _idle_transaction =
+            (self.stream.has_transaction()).then(|| self.socket.flow.track_idle_transaction());
+        loop {
+            match timeout(KEEPALIVE_INTERVAL, jobs.recv()).await {
+                Ok(job) => return job,
                 Err(_) => self.send_keepalive().await,
             }
-            drop(idle_transaction);
-            if let [job] = &queued_jobs[..] {
-                let next_job = tokio::select! {
-                    biased;
-                    next_job = jobs.recv() => next_job,
-                    () = self.wait_for_close(job) => jobs.try_recv().ok(),
-                };
-                queued_jobs.extend(next_job);
-            }
-            self.run_jobs(queued_jobs.into()).await;
         }
     }
 
@@ -191,48 +197,62 @@ impl StreamTask {
         }
     }
 
-    async fn run_jobs(&mut self, mut jobs: VecDeque<Job>) {
-        while let Some(mut job) = jobs.pop_front() {
-            self.job_arrived_at = job.arrived_at;
-            if job.grant != self.grant {
-                (self.grant, self.grant_checked_at) = (job.grant, None);
-            }
-            let needs_rollback =
-                job.effects.may_modify_connection || matches!(job.operation, Operation::Refuse(_));
-            let result = match self.intercept_job(&job).await {
-                Some(result) => result,
-                None => match job.operation {
-                    Operation::Pipeline(_) => {
-                        jobs.push_front(job);
-                        self.run_pipeline(&mut jobs).await;
-                        continue;
-                    }
-                    Operation::OpenCursor(request) => self.open_cursor(request, &job.effects).await,
-                    Operation::FetchCursor { max_count } => {
-                        let authorization = self.check_revocation(&job).await;
-                        let result = self.fetch_cursor(max_count, authorization).await;
-                        result.map(|(response, reservation)| {
-                            job.responder.reservation = reservation;
-                            response
-                        })
-                    }
-                    Operation::CloseCursor => {
-                        (self.cursor, self.unfinished_cursor) = (None, None);
-                        Ok(r#"{"type":"close_cursor"}"#.to_owned())
-                    }
-                    Operation::Refuse(error) => {
-                        self.abort_transaction(&error);
-                        Err(error)
-                    }
-                },
-            };
-            if needs_rollback {
-                self.require_rollback();
-            }
-            job.responder.is_in_transaction =
-                self.transaction.is_some() || self.unfinished_cursor.is_some();
-            job.responder.send_result(result.as_deref()).await;
+    /// Runs `job`, and takes `next_job` if that is a `close_stream` which can share its pipeline.
+    async fn run_job(&mut self, mut job: Job, next_job: &mut Option<Job>) {
+        self.job_arrived_at = job.arrived_at;
+        if job.grant != self.grant {
+            (self.grant, self.grant_checked_at) = (job.grant, None);
         }
+        let needs_rollback =
+            job.effects.may_modify_connection || matches!(job.operation, Operation::Refuse(_));
+        let result = match self.intercept_job(&job).await {
+            Some(result) => result,
+            None => match job.operation {
+                Operation::Pipeline(StreamRequest::Close) => {
+                    // Closing an unused stream needs no backend call.
+                    if self.stream.baton.is_some() {
+                        let close = self.stream.execute(vec![StreamRequest::Close], self.grant);
+                        if let Err(error) = close.await {
+                            self.record_failure(error.into());
+                        }
+                    }
+                    self.transaction = None;
+                    job.responder.send_result(Ok(CLOSE_RESPONSE)).await;
+                    return;
+                }
+                Operation::Pipeline(request) => {
+                    let is_close = |next: &mut Job| {
+                        matches!(next.operation, Operation::Pipeline(StreamRequest::Close))
+                    };
+                    let close_responder = next_job.take_if(is_close).map(|job| job.responder);
+                    (self.run_request(request, &job.effects, job.responder, close_responder)).await;
+                    return;
+                }
+                Operation::OpenCursor(request) => self.open_cursor(request, &job.effects).await,
+                Operation::FetchCursor { max_count } => {
+                    let authorization = self.check_revocation(&job).await;
+                    let result = self.fetch_cursor(max_count, authorization).await;
+                    result.map(|(response, reservation)| {
+                        job.responder.reservation = reservation;
+                        response
+                    })
+                }
+                Operation::CloseCursor => {
+                    (self.cursor, self.unfinished_cursor) = (None, None);
+                    Ok(r#"{"type":"close_cursor"}"#.to_owned())
+                }
+                Operation::Refuse(error) => {
+                    self.abort_transaction(&error);
+                    Err(error)
+                }
+            },
+        };
+        if needs_rollback {
+            self.require_rollback();
+        }
+        job.responder.is_in_transaction =
+            self.transaction.is_some() || self.unfinished_cursor.is_some();
+        job.responder.send_result(result.as_deref()).await;
     }
 
     /// Fails unless the connection's token was valid when `job` arrived, and is valid now.
@@ -329,84 +349,61 @@ impl StreamTask {
         Ok(())
     }
 
-    /// Runs the first of `jobs`, with those that can share its pipeline. Clients send a statement and
-    /// `close_stream` together. In one pipeline they take one round trip, and any server can answer a read.
-    async fn run_pipeline(&mut self, jobs: &mut VecDeque<Job>) {
-        let (mut requests, mut effects, mut responders) = (Vec::new(), Vec::new(), Vec::new());
-        let grant = self.grant;
-        let is_in_pipeline = |job: &mut Job| {
-            matches!(job.operation, Operation::Pipeline(_))
-                && job.grant == grant
-                && (job.token_error.is_none() || job.operation.is_close())
-        };
-        while let Some(job) = jobs.pop_front_if(is_in_pipeline) {
-            if let Operation::Pipeline(request) = job.operation {
-                self.has_transaction_object =
-                    track_transaction_object(self.has_transaction_object, &request);
-                requests.push(request);
-                effects.push(job.effects);
-                responders.push(job.responder);
-            }
-        }
-        let (close_responder, discarded_state) = match &requests[..] {
-            [requests @ .., StreamRequest::Close] => {
-                (responders.pop(), find_discarded_state(requests))
-            }
-            _ => (None, None),
-        };
-        // Closing an unused stream needs no backend call.
-        if !responders.is_empty() || self.stream.baton.is_some() {
-            let rollback_responses = requests.iter().zip(&effects).map(|(request, effects)| {
-                (effects.boundaries == [Boundary::End]).then(|| answer_rollback(request))?
-            });
-            let rollback_responses: Vec<_> = rollback_responses.collect();
-            let was_in_transaction = self.stream.has_transaction();
-            let savepoint_responses =
-                Vec::from_iter(zip(&requests, &effects).map(|(request, effects)| {
-                    let is_rollback = matches!(effects.boundaries[..], [Boundary::RollbackTo(_)]);
-                    (was_in_transaction && is_rollback)
-                        .then(|| answer_savepoint_rollback(request))?
-                }));
-            match self.stream.execute(requests, grant).await {
-                Ok(mut results) => {
-                    let error = results.iter().find_map(RawResult::get_error);
-                    self.record_results(was_in_transaction, &effects, error);
-                    if let Some(state) = discarded_state
-                        && results[state.request_index].get_error().is_none()
-                    {
-                        results[state.request_index] = state.error.into();
-                    }
-                    for (mut responder, mut result) in zip(responders, results) {
-                        responder.is_in_transaction = self.transaction.is_some();
-                        responder.reservation = result.reservation.take();
-                        let result = result.into_result();
-                        let json = result.as_ref().map(|response| response.get());
-                        responder.send_result(json).await;
-                    }
+    /// Runs `request`, and in the same pipeline the `close_stream` of `close_responder`. Clients send
+    /// the two together. They then take one round trip, and any server can answer a read.
+    async fn run_request(
+        &mut self,
+        request: StreamRequest,
+        effects: &StreamEffects,
+        mut responder: Responder,
+        close_responder: Option<Responder>,
+    ) {
+        let was_in_transaction = self.stream.has_transaction();
+        let rollback_response = (effects.boundaries == [Boundary::End])
+            .then(|| answer_rollback(&request))
+            .flatten();
+        let is_savepoint_rollback = matches!(effects.boundaries[..], [Boundary::RollbackTo(_)]);
+        let savepoint_response = (was_in_transaction && is_savepoint_rollback)
+            .then(|| answer_savepoint_rollback(&request))
+            .flatten();
+        let mut requests = vec![request];
+        let discarded_state =
+            (close_responder.as_ref()).and_then(|_| find_discarded_state(&requests));
+        requests.extend(close_responder.as_ref().map(|_| StreamRequest::Close));
+        match self.stream.execute(requests, self.grant).await {
+            Ok(mut results) => {
+                let mut result = results.swap_remove(0);
+                self.record_result(was_in_transaction, effects, result.get_error());
+                if let Some(state) = discarded_state.filter(|_| result.get_error().is_none()) {
+                    result = state.error.into();
                 }
-                Err(error) => {
-                    let error = Error::from(error);
-                    // After a ROLLBACK, even a failed one, the next BEGIN is not a nested one.
-                    if let Some((_, Some(_))) = zip(&effects, &rollback_responses)
-                        .rfind(|(effects, _)| effects.statement_count > 0)
-                    {
-                        self.failure.get_or_insert(Failure {
-                            error: error.clone(),
-                            recovery: Recovery::BeginOrRollback,
-                        });
-                    }
-                    self.record_failure(error.clone());
-                    if effects.iter().any(|effects| effects.may_modify_connection) {
-                        self.require_rollback();
-                    }
-                    if let Some(effects) =
-                        effects.iter().rfind(|effects| effects.statement_count > 0)
-                    {
-                        self.allow_begin_after_commit(effects);
-                    }
-                    let responses = zip(rollback_responses, savepoint_responses);
-                    self.fail_requests(zip(responders, responses), &error).await;
+                responder.is_in_transaction = self.transaction.is_some();
+                responder.reservation = result.reservation.take();
+                let result = result.into_result();
+                let json = result.as_ref().map(|response| response.get());
+                responder.send_result(json).await;
+            }
+            Err(error) => {
+                let error = Error::from(error);
+                // After a ROLLBACK, even a failed one, the next BEGIN is not a nested one.
+                if rollback_response.is_some() {
+                    self.failure.get_or_insert(Failure {
+                        error: error.clone(),
+                        recovery: Recovery::BeginOrRollback,
+                    });
                 }
+                self.record_failure(error.clone());
+                if effects.may_modify_connection {
+                    self.require_rollback();
+                }
+                self.allow_begin_after_commit(effects);
+                // A ROLLBACK succeeds on an expired stream, and a ROLLBACK TO on any.
+                let response = match rollback_response.filter(|_| error.code == "STREAM_EXPIRED") {
+                    Some(response) => self.run_client_rollback().await.map(|()| response),
+                    None => savepoint_response.ok_or(error),
+                };
+                let json = response.map(|response| encode_response(&response));
+                responder.send_result(json.as_deref()).await;
             }
         }
         if let Some(responder) = close_responder {
@@ -414,44 +411,17 @@ impl StreamTask {
         }
     }
 
-    /// Answers the requests of a pipeline that has failed with `error`, each of which comes with
-    /// its response if it is a ROLLBACK, which succeeds on an expired stream, or a ROLLBACK TO.
-    async fn fail_requests(
-        &mut self,
-        requests: impl ExactSizeIterator<
-            Item = (Responder, (Option<StreamResponse>, Option<StreamResponse>)),
-        >,
-        error: &Error,
-    ) {
-        let request_count = requests.len();
-        for (index, (responder, (rollback_response, savepoint_response))) in requests.enumerate() {
-            let result = match rollback_response.filter(|_| error.code == "STREAM_EXPIRED") {
-                // A request after the ROLLBACK was lost too, and may have been the next BEGIN.
-                Some(response) if index + 1 < request_count => Ok(encode_response(&response)),
-                Some(response) => {
-                    (self.run_client_rollback().await).map(|()| encode_response(&response))
-                }
-                None => {
-                    (savepoint_response.as_ref().map(encode_response)).ok_or_else(|| error.clone())
-                }
-            };
-            responder.send_result(result.as_deref()).await;
-        }
-    }
-
-    /// Follows requests that have run. Fails the stream if the client expects a transaction that
-    /// it does not have. `error` is their first, if known.
-    fn record_results(
+    /// Follows a request that has run. Fails the stream if the client expects a transaction that
+    /// it does not have. `error` is the request's, if known.
+    fn record_result(
         &mut self,
         was_in_transaction: bool,
-        effects: &[StreamEffects],
+        effects: &StreamEffects,
         error: Option<&Error>,
     ) {
         let mut expected = ExpectedTransaction::new(was_in_transaction);
-        for effects in effects {
-            self.is_connection_modified |= effects.may_modify_connection;
-            expected.apply_boundaries(&effects.boundaries);
-        }
+        self.is_connection_modified |= effects.may_modify_connection;
+        expected.apply_boundaries(&effects.boundaries);
         self.update_drain();
         if !self.stream.has_transaction() && expected.is_opened() {
             let step_error = Error::new("SQLITE_ERROR", "a batch did not open its transaction");
@@ -493,7 +463,7 @@ impl StreamTask {
         self.cursor = Some(result.inspect_err(|error| self.record_failure(error.clone()))?);
         self.grant_checked_at = Some(started_at);
         self.unfinished_cursor = Some(self.socket.drain.track_transaction(self.job_arrived_at));
-        self.record_results(was_in_transaction, std::slice::from_ref(effects), None);
+        self.record_result(was_in_transaction, effects, None);
         Ok(r#"{"type":"open_cursor"}"#.to_owned())
     }
 
