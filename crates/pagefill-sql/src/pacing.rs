@@ -5,7 +5,7 @@ use std::sync::Arc;
 /// Progress callbacks between two calls of [`Pacer::pace`], which is some tens of microseconds.
 pub(crate) const STEPS_PER_PACE: u64 = 8;
 
-/// The cause in the error of a statement for which [`Pacer::is_cancelled`] holds.
+/// The default of [`Pacer::get_cancellation_cause`].
 pub const CANCELLATION_CAUSE: &str = "an operator has cancelled the statement";
 
 #[derive(Clone, Copy, Debug)]
@@ -26,10 +26,14 @@ pub trait Pacer: Send + Sync {
     fn begin_schema_change(&self, _sql: &str) {}
     /// Called for each page that a write transaction reads from its file or writes to it.
     fn count_page(&self, _access: PageAccess) {}
-    /// Returns whether an operator has stopped the request. Unlike other stops, that fails its
+    /// Returns whether the request has been cancelled. Unlike other stops, that fails its
     /// statements one by one, also after a commit.
     fn is_cancelled(&self) -> bool {
         false
+    }
+    /// Returns the cause in the error of a statement for which [`Pacer::is_cancelled`] holds.
+    fn get_cancellation_cause(&self) -> &'static str {
+        CANCELLATION_CAUSE
     }
     /// Returns whether no further statement may start. It never blocks.
     fn is_stopped(&self) -> bool {

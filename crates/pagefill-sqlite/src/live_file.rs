@@ -278,7 +278,7 @@ impl LiveFile {
             FileError::Overdue
             | FileError::ReadOverdue
             | FileError::TemporaryFileStalled
-            | FileError::Cancelled => FileFailure::Overdue,
+            | FileError::Cancelled(_) => FileFailure::Overdue,
             _ if has_failed_read => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
             FileError::LockTimeout(_) => FileFailure::LockTimeout,

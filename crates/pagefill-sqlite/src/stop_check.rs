@@ -21,9 +21,9 @@ pub(crate) struct StopCheck<'a> {
 
 /// Returns the error of a request that `pacer` has stopped.
 pub(crate) fn report_stop(pacer: Option<&dyn Pacer>) -> FileError {
-    match pacer.is_some_and(Pacer::is_cancelled) {
-        true => FileError::Cancelled,
-        false => FileError::Aborted,
+    match pacer.filter(|pacer| pacer.is_cancelled()) {
+        Some(pacer) => FileError::Cancelled(pacer.get_cancellation_cause()),
+        None => FileError::Aborted,
     }
 }
 

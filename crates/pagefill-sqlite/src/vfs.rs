@@ -13,7 +13,7 @@ use std::{
 };
 
 use pagefill_runtime::panic_scope::catch_panic;
-use pagefill_sql::{CANCELLATION_CAUSE, Fault, record_fault};
+use pagefill_sql::{Fault, record_fault};
 use pagefill_volume::VolumeError;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags, ffi};
@@ -56,8 +56,8 @@ pub enum FileError {
         "the request's transactions hold twice --page-memory, {0} bytes; send fewer in one request"
     )]
     RequestTooLarge(u64),
-    #[error("{CANCELLATION_CAUSE}")]
-    Cancelled,
+    #[error("{0}")]
+    Cancelled(&'static str),
     #[error("the transaction was rolled back, as its pages could not be uploaded: {0}")]
     Upload(String),
     #[error(

@@ -10,6 +10,7 @@ use pagefill_storage::CompactionGoal;
 use crate::{
     balancing::group_selection::GroupSelector,
     error::RequestError,
+    execution::cancellation::CancellationCause,
     failover::{
         group_change::GroupChanges, handover::Handovers, store_access::StoreAccess,
         takeover::Takeovers,
@@ -69,7 +70,8 @@ impl Drain {
         if let Some(successor) = peers.standby {
             return self.handovers.hand_over(owner, replica, &successor).await;
         }
-        let _quiescence = self.handovers.quiesce(owner, replica).await?;
+        let cause = (self.process.draining.is_cancelled()).then_some(CancellationCause::Drain);
+        let _quiescence = self.handovers.quiesce(owner, replica, cause).await?;
         if !matches!(
             self.handovers
                 .write_final_seal(owner, replica, Seal::new(Successor::Released), None, None)

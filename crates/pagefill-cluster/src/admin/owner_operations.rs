@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     error::{ErrorKind, RequestError},
+    execution::cancellation::CancellationCause,
     failover::{group_change::GroupChanges, handover::Handovers, takeover::Takeovers},
     maintenance::{collection::Collector, compaction::Compactions},
     message::{Attempt, Operation, Reply},
@@ -107,7 +108,8 @@ impl OwnerOperations {
         }
         let bucket = replica.log.bucket.clone();
         let prepare = async {
-            let quiescence = self.handovers.quiesce(&owner, &replica).await?;
+            let cause = Some(CancellationCause::DeletionOrRestore);
+            let quiescence = self.handovers.quiesce(&owner, &replica, cause).await?;
             bucket.request_sweep().await?;
             Ok::<_, RequestError>(quiescence)
         };

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use crate::{
     admin::owner_operations::OwnerOperations,
     error::{ErrorKind, RequestError},
+    execution::cancellation::CancellationCause,
     failover::{handover::Quiescence, takeover::TakeoverCause},
     message::{Attempt, Reply, Retry, status::Restoration},
     peers::request_lease::RequestLease,
@@ -145,7 +146,8 @@ impl OwnerOperations {
         loop {
             let error = match PreparedRestore::new(&replica.log, epoch, target).await {
                 Ok(restore) => {
-                    let quiescence = self.handovers.quiesce(owner, replica).await?;
+                    let cause = Some(CancellationCause::DeletionOrRestore);
+                    let quiescence = self.handovers.quiesce(owner, replica, cause).await?;
                     // The seal of an earlier restore may be in flight, and needs the layers that it staged.
                     if owner.stepped_down.is_cancelled() {
                         return Ok(None);

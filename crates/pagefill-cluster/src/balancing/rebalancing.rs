@@ -42,7 +42,10 @@ impl Balancer {
         mean_cost: Option<u64>,
     ) -> Option<(TenantName, Load)> {
         let mut owned = self.replicas.list_owners();
-        owned.retain(|(_, owner)| !owner.standby_feed.is_move_planned());
+        owned.retain(|(_, owner)| {
+            !owner.standby_feed.is_move_planned()
+                && !owner.get_sessions().schema_changes.is_running()
+        });
         let tenant_loads: Vec<_> = (owned.iter())
             .map(|(replica, _)| replica.measure_owned_load())
             .collect();

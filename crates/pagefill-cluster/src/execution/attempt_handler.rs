@@ -140,7 +140,11 @@ impl Executor {
         };
         let execute = async {
             // A refusal would deny the router's earlier attempt, which may have been applied.
-            if key.is_some() && attempt.retry.is_none() {
+            // The next request of an open stream has no recorded response, and may hold the write lock.
+            if key.is_some()
+                && attempt.retry.is_none()
+                && !owner.get_sessions().streams.has_stream(&pipeline.baton)
+            {
                 self.admission.admit_keyed_copy(&replica).await?;
             }
             let decision =

@@ -137,6 +137,11 @@ impl Job {
         let slicer = self.slicer.clone().expect("`run_job` has set it");
         let (account, initial_cpu_time) =
             (self.replica.get_account().clone(), read_thread_cpu_time());
+        let _running_write = (self.owner.as_ref())
+            .filter(|_| self.may_write() || self.holds_write_lock())
+            .map(|(owner, _)| {
+                (owner.get_sessions().running_writes).register_write(slicer.progress.clone())
+            });
         let result = self.run(write_guard);
         let cpu_time = read_thread_cpu_time() - initial_cpu_time;
         slicer.end_run();
@@ -256,6 +261,9 @@ impl Job {
             .as_ref()
             .is_some_and(|slicer| slicer.is_interrupted());
         let refusal = refusal.or_else(|| is_interrupted.then(report_missed_deadline));
+        let refusal = refusal.or_else(|| {
+            (self.slicer.as_ref()?.get_cancellation()?).report_repeatable_request(&self.baton)
+        });
         if let Some(error) = refusal.filter(|_| !has_committed) {
             connection.release(database);
             *write_guard = execution.write_guard;

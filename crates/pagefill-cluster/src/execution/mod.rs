@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 mod attempt_handler;
 mod backpressure;
+pub(crate) mod cancellation;
 mod grant;
 mod idempotency;
 mod inline;

@@ -1,14 +1,14 @@
 //! Shows an operator the progress of a schema change or a VACUUM, and lets them cancel it.
 
 use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    Arc, OnceLock, Weak,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::message::status::SchemaChangeStatus;
+use crate::{execution::cancellation::CancellationCause, message::status::SchemaChangeStatus};
 
 const MAX_REPORTED_SQL_BYTES: usize = 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -22,7 +22,13 @@ pub(crate) struct RequestProgress {
     pub written_page_count: AtomicU64,
     /// The uploaded pages and all pages of the commit, once its upload has begun.
     pub upload: Mutex<Option<(u64, u64)>>,
-    pub is_cancelled: AtomicBool,
+    pub cancellation: OnceLock<CancellationCause>,
+}
+
+impl RequestProgress {
+    pub fn has_schema_change(&self) -> bool {
+        self.statement.lock().is_some()
+    }
 }
 
 /// A tenant's running requests that have begun such a statement. Normally only one holds the write lock.
@@ -50,6 +56,20 @@ impl SchemaChanges {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        self.0
+            .lock()
+            .iter()
+            .any(|request| request.strong_count() > 0)
+    }
+
+    /// Returns once no schema change is running.
+    pub async fn wait_for_end(&self) {
+        while self.is_running() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub fn get_status(&self) -> Option<SchemaChangeStatus> {
         let progress = self.0.lock().iter().find_map(Weak::upgrade)?;
         let (sql, started_at) = progress.statement.lock().clone()?;
@@ -67,8 +87,12 @@ impl SchemaChanges {
     /// Makes the running statement fail, and its request commit nothing more. Returns once that has ended.
     pub async fn cancel_requests(&self) {
         let requests = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
-        (requests.iter()).for_each(|progress| progress.is_cancelled.store(true, Relaxed));
-        while (requests.iter()).any(|progress| progress.statement.lock().is_some()) {
+        for progress in &requests {
+            progress
+                .cancellation
+                .get_or_init(|| CancellationCause::Operator);
+        }
+        while (requests.iter()).any(|progress| progress.has_schema_change()) {
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -11,8 +11,8 @@ use tokio::{
 use crate::{
     error::{ErrorKind, RequestError},
     execution::{
-        idempotency::RequestTable, job::WriterQueue, keys::Keys, schema_change::SchemaChanges,
-        streams::Streams,
+        cancellation::RunningWrites, idempotency::RequestTable, job::WriterQueue, keys::Keys,
+        schema_change::SchemaChanges, streams::Streams,
     },
     peers::{
         Peers,
@@ -35,6 +35,7 @@ pub(crate) struct Sessions {
     pub keys: Keys,
     pub streams: Streams,
     pub schema_changes: SchemaChanges,
+    pub running_writes: RunningWrites,
     /// A request that may open a stream waits for this lock to be free.
     pub stream_gate: RwLock<()>,
     pub stream_opened: Notify,

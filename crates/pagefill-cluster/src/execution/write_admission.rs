@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use pagefill_format::Txid;
 use pagefill_sql::{Pacer, may_read_after_commit};
 use pagefill_sqlite::{FileError, Workload, WriteAdmission, WriteStage};
@@ -152,6 +153,31 @@ impl WriteChecks {
         Ok(())
     }
 
+    /// Blocks until `upload` ends, the owner steps down or, if `may_stop`, the request is stopped.
+    fn run_upload(
+        &self,
+        upload: impl Future<Output = Result<(), StorageError>>,
+        may_stop: bool,
+    ) -> Result<(), FileError> {
+        let wait_for_stop = (self.blocking_run.as_ref()).map(|(slicer, _)| async {
+            while !slicer.is_stopped() {
+                sleep(STOP_CHECK_INTERVAL).await;
+            }
+            match slicer.get_cancellation() {
+                Some(cause) => FileError::Cancelled(cause.get_message()),
+                None => FileError::Aborted,
+            }
+        });
+        block_on(async {
+            tokio::select! {
+                biased;
+                () = self.owner.stepped_down.cancelled() => Err(FileError::NotOwner),
+                Some(error) = OptionFuture::from(wait_for_stop), if may_stop => Err(error),
+                result = upload => result.map_err(|error| FileError::Upload(error.to_string())),
+            }
+        })
+    }
+
     fn check_write(&self, stage: WriteStage) -> Result<(), RequestError> {
         self.grant.check_revocation(&self.replica)?;
         self.check_lease(stage)?;
@@ -189,9 +215,7 @@ impl WriteAdmission for WriteChecks {
         if !has_committed && !bucket.store.is_down(&bucket.format_key("log")) {
             return Ok(());
         }
-        let check = (self.owner.stepped_down).run_until_cancelled(self.check_store());
-        (block_on(check).ok_or(FileError::NotOwner)?)
-            .map_err(|error| FileError::Upload(error.to_string()))
+        self.run_upload(self.check_store(), true)
     }
 
     fn upload_changes(&self, changes: &[Arc<Change>], is_committed: bool) -> Result<(), FileError> {
@@ -205,25 +229,7 @@ impl WriteAdmission for WriteChecks {
                 false => self.upload_with_retries(changes, slicer).await,
             }
         };
-        let wait_for_stop = async {
-            while slicer.check_caller() && !slicer.is_cancelled() {
-                sleep(STOP_CHECK_INTERVAL).await;
-            }
-            match slicer.is_cancelled() {
-                true => FileError::Cancelled,
-                false => FileError::Aborted,
-            }
-        };
-        block_on(async {
-            tokio::select! {
-                biased;
-                () = self.owner.stepped_down.cancelled() => Err(FileError::NotOwner),
-                error = wait_for_stop, if !is_committed => Err(error),
-                result = upload => {
-                    result.map_err(|error| FileError::Upload(error.to_string()))
-                }
-            }
-        })
+        self.run_upload(upload, !is_committed)
     }
 
     fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {

@@ -6,16 +6,16 @@ use derive_new::new;
 use futures::future::{OptionFuture, join};
 use pagefill_format::{Epoch, NodeIdentity, Seal, TenantName};
 use pagefill_protocol::{Event, SealMode};
-use pagefill_sqlite::WriteGuard;
+use pagefill_sqlite::{FileError, WriteGuard};
 use tokio::{
     sync::RwLockWriteGuard,
     task::JoinHandle,
-    time::{sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
     error::{ErrorKind, RequestError},
-    execution::streams::Streams,
+    execution::{cancellation::CancellationCause, streams::Streams},
     failover::store_access::{CHECK_INTERVAL, OWNER_PROBE_TIMEOUT, StoreAccess},
     message::{Reply, TenantRequest},
     peers::{Peers, request_lease::RequestLease},
@@ -35,6 +35,45 @@ const RECENT_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(13);
 /// this long while none may.
 const TRANSACTION_TIMEOUTS: [Duration; 2] =
     [Duration::from_millis(4500), Duration::from_millis(500)];
+
+/// A drain cancels a write request of this age. It is the default statement timeout.
+const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(30);
+/// A deletion or a restore cancels a write request of this age, whose changes it would discard.
+const DELETION_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// A move that nobody has asked for is abandoned if a schema change runs for this long.
+const SCHEMA_CHANGE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Takes the write lock, for a caller that has been waiting since `started_at`. With a `cause`, it
+/// cancels the requests that outlast the grace period.
+async fn take_write_lock(
+    owner: &Owner,
+    cause: Option<CancellationCause>,
+    started_at: Instant,
+) -> Result<WriteGuard, FileError> {
+    let Some(cause) = cause else {
+        return owner.write_access.lock_behind_writers().await;
+    };
+    let grace_period = match cause {
+        CancellationCause::Drain => DRAIN_GRACE_PERIOD,
+        _ => DELETION_GRACE_PERIOD,
+    };
+    let lock = async {
+        loop {
+            let is_last_attempt = started_at.elapsed() >= grace_period;
+            match owner.write_access.lock_behind_writers().await {
+                Err(FileError::LockTimeout(_)) if !is_last_attempt => {}
+                result => return result,
+            }
+        }
+    };
+    // The caller is in the lock's queue first, so the repetition of a cancelled request follows it.
+    let writes = &owner.get_sessions().running_writes;
+    tokio::select! {
+        biased;
+        result = lock => result,
+        never = writes.cancel_long_writes(cause, grace_period, started_at) => never,
+    }
+}
 
 /// While it exists, no transaction begins.
 pub(crate) type Quiescence<'a> = (RwLockWriteGuard<'a, ()>, WriteGuard);
@@ -79,12 +118,21 @@ impl Handovers {
 
     /// Stops writes until the result is dropped, and returns once every commit is in the bucket.
     /// A write transaction that outlasts `TRANSACTION_TIMEOUTS` expires once it is 5 s old.
+    /// A long write request is cancelled with `cause`. Without one, it makes this call fail.
     pub async fn quiesce<'a>(
         self: &Arc<Self>,
         owner: &'a Owner,
         replica: &Arc<Replica>,
+        cause: Option<CancellationCause>,
     ) -> Result<Quiescence<'a>, RequestError> {
         self.wait_for_store(owner, replica).await?;
+        // The gate would block new transactions, read-only ones too, and the wait would still fail.
+        let schema_change = owner.get_sessions().schema_changes.wait_for_end();
+        if cause.is_none() && timeout(SCHEMA_CHANGE_TIMEOUT, schema_change).await.is_err() {
+            let message = format!("tenant {} is running a schema change", replica.tenant);
+            return Err(ErrorKind::Unavailable.with_message(message));
+        }
+        let started_at = Instant::now();
         owner
             .wait_for_transactions(TRANSACTION_TIMEOUTS[0], Streams::has_open_transaction)
             .await;
@@ -96,7 +144,7 @@ impl Handovers {
         owner
             .wait_for_transactions(RECENT_TRANSACTION_TIMEOUT, Streams::has_recent_transaction)
             .await;
-        let write_guard = owner.write_access.lock_behind_writers().await?;
+        let write_guard = take_write_lock(owner, cause, started_at).await?;
         let txid = owner.commits.lock().last_txid;
         match timeout(DURABILITY_TIMEOUT, owner.wait_until_stored(replica, txid)).await {
             Ok(_) => Ok((stream_guard, write_guard)),
@@ -194,14 +242,15 @@ impl Handovers {
         }
     }
 
-    /// Passes the tenant to `successor`. Writes wait for one round trip, and none fails.
+    /// Passes the tenant to `successor`. Writes wait for one round trip, and only a drain cancels a long one.
     pub async fn hand_over(
         self: &Arc<Self>,
         owner: &Owner,
         replica: &Arc<Replica>,
         successor: &NodeIdentity,
     ) -> Result<(), RequestError> {
-        let _quiescence = self.quiesce(owner, replica).await?;
+        let cause = (self.process.draining.is_cancelled()).then_some(CancellationCause::Drain);
+        let _quiescence = self.quiesce(owner, replica, cause).await?;
         match owner.stepped_down.is_cancelled() {
             true => Ok(()),
             false => {

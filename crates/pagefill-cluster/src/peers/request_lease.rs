@@ -155,6 +155,7 @@ impl LeaseTable {
             state: watch::Sender::default(),
             registration: Mutex::default(),
             renewed_key_deadline: Mutex::default(),
+            must_stop_write: false.into(),
         })
     }
 
@@ -224,6 +225,8 @@ pub(crate) struct RequestLease {
     registration: Mutex<Option<Weak<WriteRegistration>>>,
     /// The latest deadline to which the client has renewed the request's key, on the table's clock.
     renewed_key_deadline: Mutex<Duration>,
+    /// Applies to the run of `registration`.
+    must_stop_write: AtomicBool,
 }
 
 impl Drop for RequestLease {

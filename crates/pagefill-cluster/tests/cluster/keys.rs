@@ -90,6 +90,24 @@ async fn recorded_responses_count_against_the_cpu_quota() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recorded_responses_do_not_get_the_commit_of_a_transaction_refused() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    let request =
+        KeyedRequest::new_opaque("INSERT INTO item VALUES (1) RETURNING hex(zeroblob(600000))");
+    request.send(&cluster, 0, First).await.unwrap();
+    let (tenants, quota) = (&cluster.get_node(0).tenants, "1m".parse().ok());
+    while tenants.set_cpu_quota(&cluster.tenant, quota).await.is_err() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    let begin = KeyedRequest::new_opaque("BEGIN IMMEDIATE").in_stream(&Value::Null);
+    let response = begin.send(&cluster, 0, First).await.unwrap();
+    while request.send(&cluster, 0, Repeat).await.is_ok() {}
+    let commit = KeyedRequest::new_opaque("COMMIT").in_stream(&response);
+    let response = commit.send(&cluster, 0, First).await.unwrap();
+    assert_eq!(response["results"][0]["type"], "ok");
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_and_late_copies_get_one_response_across_a_failover() {
     let large_insert = "INSERT INTO item VALUES (1) RETURNING hex(randomblob(300000))";
     for (durability, sql) in LEVELS

@@ -232,6 +232,17 @@ async fn spilled_transaction_before_a_query_does_not_commit_in_a_store_outage() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn abandoned_script_that_waits_for_the_store_keeps_only_its_earlier_commit() {
+    let (cluster, owner) = start_with_rows(3, Durability::Replicated).await;
+    (0..3).for_each(|index| cluster.set_put_delay(index, STALL_DURATION));
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    let request = stream.execute(&["INSERT INTO item VALUES (1)", INSERT_ROWS]);
+    timeout(Duration::from_secs(3), request).await.unwrap_err();
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), ROW_COUNT + 1);
+    cluster.insert_rows(owner, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn request_with_several_commits_uploads_one_layer() {
     let (cluster, owner) = start_with_rows(1, Durability::Bucket).await;
     let segment_count = count_commit_segments(&cluster).await;

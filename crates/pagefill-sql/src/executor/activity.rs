@@ -11,7 +11,7 @@ use crate::allocation_guard::{Refusal, guard_allocations};
 use crate::lexer::ParsedStatement;
 use crate::sandbox::Activity;
 use crate::temporary_file::take_temporary_file_error;
-use crate::{Access, CANCELLATION_CAUSE, FileFailure};
+use crate::{Access, FileFailure};
 
 /// The progress handler gets this long to end a statement, which spares a read's transaction.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -226,7 +226,7 @@ impl Executor {
                     .or(take_temporary_file_error())
             }
             "SQLITE_INTERRUPT" => Some(match &self.sandbox.lock().progress.pacer {
-                Some(pacer) if pacer.is_cancelled() => CANCELLATION_CAUSE.to_owned(),
+                Some(pacer) if pacer.is_cancelled() => pacer.get_cancellation_cause().to_owned(),
                 _ => {
                     let (name, timeout) = self.get_statement_timeout();
                     format!("{name} is {timeout:?}")

@@ -141,5 +141,5 @@ async fn cancellation_ends_the_wait_for_the_schema() {
         pacer.is_cancelled.store(true, Relaxed);
     };
     let (error, ()) = tokio::join!(open, cancel);
-    assert!(matches!(error, Some(FileError::Cancelled)), "{error:?}");
+    assert!(matches!(error, Some(FileError::Cancelled(_))), "{error:?}");
 }

@@ -147,6 +147,11 @@ impl Account {
         delay
     }
 
+    /// See `QuotaBucket::charge_spare_time`.
+    pub fn charge_spare_quota(&self, cpu_time: Duration, min_interval: Duration) -> Duration {
+        (self.costs.lock().quota).charge_spare_time(cpu_time, min_interval)
+    }
+
     /// Returns a demand whose cost only orders it among other tenants' demands for the same resource.
     pub fn create_demand(&self, unit_count: u64) -> Demand {
         Demand {

@@ -32,6 +32,22 @@ impl QuotaBucket {
         }
     }
 
+    /// Charges the part of `cpu_time` that leaves half of the burst to other requests, but at least
+    /// what the tenant earns in `min_interval`. Returns the rest.
+    pub fn charge_spare_time(&mut self, cpu_time: Duration, min_interval: Duration) -> Duration {
+        let Some((quota, earned_at)) = self.0 else {
+            return Duration::ZERO;
+        };
+        let debt = earned_at.map_or(Duration::ZERO, |time| time - Instant::now());
+        let spare_interval = (BURST_INTERVAL / 2).saturating_sub(debt).max(min_interval);
+        let charged_time = match quota.compute_interval(cpu_time) {
+            interval if interval <= spare_interval => cpu_time,
+            interval => cpu_time.mul_f64(spare_interval.div_duration_f64(interval)),
+        };
+        self.charge_cpu_time(charged_time);
+        cpu_time.saturating_sub(charged_time)
+    }
+
     /// Returns how long the tenant must wait before it uses more.
     pub fn get_delay(&self) -> Duration {
         let earned_at = self.0.and_then(|(_, earned_at)| earned_at);
@@ -55,6 +71,21 @@ impl QuotaBucket {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn schema_change_uses_the_spare_quota_and_delays_no_request() {
+        let (mut bucket, tick) = (QuotaBucket::default(), Duration::from_millis(25));
+        bucket.set_quota("0.01".parse().ok());
+        let mut unpaid_time = Duration::from_secs(1);
+        for _ in 0..400 {
+            unpaid_time = bucket.charge_spare_time(unpaid_time, tick / 2);
+            assert!(bucket.get_delay().is_zero());
+            bucket.charge_cpu_time(Duration::from_micros(50));
+            tokio::time::advance(tick).await;
+        }
+        // In 10 s the tenant earns 100 ms and half a burst, of which the requests take 20 ms.
+        assert_eq!(unpaid_time.as_millis(), 915);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn tenant_gets_its_quota_and_one_burst() {

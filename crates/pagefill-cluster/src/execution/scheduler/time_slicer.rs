@@ -11,10 +11,11 @@ use std::{
 use pagefill_sql::{Pacer, PageAccess};
 use pagefill_storage::block_on;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     execution::{
+        cancellation::CancellationCause,
         metering::read_thread_cpu_time,
         scheduler::{
             Permit, Resource, Scheduler,
@@ -34,7 +35,7 @@ struct State {
     next_check: Option<Instant>,
     charged_time: Duration,
     is_interrupted: bool,
-    /// A pipeline that has committed runs to its end.
+    /// A pipeline that has committed runs to its end, unless it is cancelled.
     has_committed: bool,
 }
 
@@ -117,6 +118,30 @@ impl TimeSlicer {
         !state.is_interrupted
     }
 
+    pub fn get_cancellation(&self) -> Option<CancellationCause> {
+        let is_client_lost = || (self.lease.as_ref()).is_some_and(|lease| lease.must_stop_write());
+        (self.progress.cancellation.get().copied())
+            .or_else(|| is_client_lost().then_some(CancellationCause::LostClient))
+    }
+
+    /// Charges `cpu_time` to the tenant's quota, and waits until the run may use more.
+    async fn wait_for_quota(&self, mut cpu_time: Duration) {
+        // The debt of whole slices would get the tenant's other requests refused for hours.
+        if self.progress.has_schema_change() {
+            while !self.is_stopped() {
+                cpu_time = self.account.charge_spare_quota(cpu_time, TIME_SLICE / 2);
+                if cpu_time.is_zero() {
+                    return;
+                }
+                sleep(TIME_SLICE).await;
+            }
+        }
+        let resume_at = Instant::now() + self.account.charge_quota(cpu_time);
+        while Instant::now() < resume_at && !self.is_stopped() {
+            sleep_until(resume_at.min(Instant::now() + TIME_SLICE)).await;
+        }
+    }
+
     fn renew_slice(&self) {
         let (mut state, cpu_time) = (self.state.lock(), read_thread_cpu_time());
         let used_time = cpu_time - *state.slice_start.get_or_insert(cpu_time);
@@ -129,12 +154,8 @@ impl TimeSlicer {
         }
         state.charged_time += used_time;
         drop(state);
-        let quota_delay = self.account.charge_quota(used_time);
         let core = block_on(async {
-            let resume_at = Instant::now() + quota_delay;
-            while Instant::now() < resume_at && self.check_caller() {
-                sleep_until(resume_at.min(Instant::now() + TIME_SLICE)).await;
-            }
+            self.wait_for_quota(used_time).await;
             self.scheduler.wait_for_permit(Resource::Core, demand).await
         });
         let mut state = self.state.lock();
@@ -187,7 +208,14 @@ impl Pacer for TimeSlicer {
     }
 
     fn is_cancelled(&self) -> bool {
-        self.progress.is_cancelled.load(Relaxed)
+        self.get_cancellation().is_some()
+    }
+
+    fn get_cancellation_cause(&self) -> &'static str {
+        (self
+            .get_cancellation()
+            .unwrap_or(CancellationCause::Operator))
+        .get_message()
     }
 
     fn is_stopped(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     pin::pin,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -22,6 +22,8 @@ use crate::peers::{
 };
 
 const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A lost write that has committed may run for this long while another request waits for its end.
+const LOST_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct State {
@@ -53,6 +55,15 @@ impl Write {
             }
             None => self.lease.is_valid(),
         }
+    }
+
+    /// Stops the write's run after `LOST_WRITE_TIMEOUT`, unless its client is waiting again. The
+    /// timer outlives the request that starts it, whose deadline may be earlier.
+    fn spawn_stop_timer(self) {
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
+            sleep(LOST_WRITE_TIMEOUT).await;
+            (self.lease.must_stop_write).fetch_or(!self.is_awaited(), Relaxed);
+        }));
     }
 
     fn may_commit(&self) -> bool {
@@ -112,6 +123,11 @@ impl RequestLease {
         *renewed_deadline = deadline.max(*renewed_deadline);
     }
 
+    /// Returns whether the request's run has committed, and has outlasted `LOST_WRITE_TIMEOUT`.
+    pub fn must_stop_write(&self) -> bool {
+        self.must_stop_write.load(Relaxed)
+    }
+
     /// Returns the registration of the request's last run, if it had one. That run may have ended.
     pub fn get_registration(&self) -> Option<Weak<WriteRegistration>> {
         self.registration.lock().clone()
@@ -153,6 +169,7 @@ impl RegisteredWrites {
         };
         let writes = self.clone();
         let registration = Arc::new(WriteRegistration { writes, write });
+        lease.must_stop_write.store(false, Relaxed);
         *lease.registration.lock() = Some(Arc::downgrade(&registration));
         registration
     }
@@ -231,7 +248,13 @@ impl RegisteredWrites {
                 match table.settle_write(id, ticket, is_valid, router.is_silent) {
                     Settlement::Settled => {}
                     Settlement::Revoked => self.spawn_confirmation(peers, write.clone()),
-                    Settlement::Pending => return Some((write.clone(), is_valid)),
+                    Settlement::Pending => {
+                        // Only a write that has committed is pending without a valid lease.
+                        if !is_valid {
+                            write.clone().spawn_stop_timer();
+                        }
+                        return Some((write.clone(), is_valid));
+                    }
                 }
             }
             ids.pop_front();
