@@ -1,9 +1,8 @@
 # Bug 238: a graceful restart abandoned transactions over HTTP, which kept the write lock
 
-- **Status:** fixed for clients that stay on one server and whose transactions end within 5 s, if there is a moment
-  at which none is open. Open otherwise.
+- **Status:** fixed, within the limits under "Not fixed".
 - **Found by:** a model-run check of histories.
-- **Case:** `tests/cases/clients/restart_abandons_http_transactions.py` (also `--owner`); with `--slow` it still fails.
+- **Case:** `tests/cases/clients/restart_abandons_http_transactions.py` (also `--owner`, `--slow` and `--readers`).
 - **Symptom:** during a restart under load, writes through other servers waited 8 s and failed with `OVERLOADED`.
 
 ## Cause
@@ -60,7 +59,7 @@ later, although the listener stayed open. Those 250 ms now count from the listen
 **A slower outer transaction** (`held_commit_expires_outer_transaction.py --slow`). A hold of 2 s and a client's pause of 3.2 s
 exceeded the idle timeout. A shorter hold would only narrow that, so no response is held if another transaction was open when
 its request arrived. The release after 2 s remains for one that begins later. Test:
-`inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction`. Cost: the first item under "Not fixed".
+`inner_commit_does_not_consume_the_idle_timeout_of_an_enclosing_transaction`.
 
 After that change, no test failed without the release: the two earlier tests of enclosing transactions fail only without both
 rules. `held_response_is_released_for_a_queued_transaction` now fails without the hold or the release. So does
@@ -75,29 +74,38 @@ response again was tried, and fails that commit's test of an outer transaction.
 
 Another transaction now prevents the hold only if it has no request in flight. With two and with four clients (one run each),
 no write failed or took over 0.6 s. Test: `listener_closes_between_deferred_transactions_that_queue_for_the_write_lock`.
-Cost: the concurrent `COMMIT` under "Not fixed".
 
 A model-run check of that change found that a write which queued for 2 s counted as idle, and released the held responses. With
 14 clients, about 20 of 48 other writes failed (`overlapping_transactions_disable_http_drain.py --clients 14`). A transaction with a
 request in flight is no longer idle, and one run then had no failure. Test:
-`request_that_queues_for_the_write_lock_does_not_release_a_held_response`. Cost: a slow query extends a hold (see "Not fixed").
+`request_that_queues_for_the_write_lock_does_not_release_a_held_response`. Cost: a slow query extends a hold.
+
+## The last transactions, and the idle time of a held client
+
+Three variants stayed open. They had two causes.
+
+**The 5 s were those of the drain, not of a transaction.** Without a quiet moment in them, every open or queued transaction was
+abandoned: with slow ones (`--slow`), or beside overlapping read transactions, which prevent the hold (`--readers`). Now a second
+phase follows, unless a request has shown that clients use a load balancer. It holds every response that ends a transaction and
+releases none. It gives 5 s to each transaction that was requested in the first 6 s, as the drains of handovers and WebSockets do.
+Neither variant has a failure now. Tests: `each_queued_transaction_gets_its_time`, `writers_end_although_a_read_transaction_is_always_open`.
+
+**A hold used up another transaction's idle timeout** (`held_commit_expires_concurrent_transaction.py`). The server cannot tell
+which transactions belong to the held client. So at a release it restarts the idle timeout of each, once for each baton, with a
+heartbeat. An owner of `0059abb1` ignores that. Test: `transaction_that_waits_for_a_held_response_is_extended_once`.
+
+**Cost:** if clients stay on the server, its drain can take 19 s instead of 5, and a `COMMIT` in the second phase is answered at
+its end. A transaction that its client abandons during a hold can keep the write lock for 7 s instead of 5.
+
+Rejected: HTTP 307 for a late `BEGIN` would need no hold, but clients that do not repeat a redirected POST would fail behind a
+load balancer, where they succeed now. Hrana's `base_url` names an address that clients of a load balancer may not reach.
 
 ## Not fixed
 
-- If another transaction through the server is always between two requests, nothing is held, and those that are open after
-  5 s are abandoned as before the fix. That check saw this with two clients' consecutive read transactions on another tenant.
-  The expected failure is `restart_abandons_http_transactions.py --readers`.
-  It is a regression of `65e9110`.
-- If an asynchronous client commits an inner transaction while a request of its outer one is in flight, the hold uses 2 s of the
-  outer one's idle timeout. After a further pause of 3 s, that gets `STREAM_EXPIRED`. It is a regression of `287791b`, and
-  `tests/cases/clients/held_commit_expires_concurrent_transaction.py` is its expected failure. The server cannot distinguish this
-  from another client's queued write. Not holding the response, as `65e9110` did, fails other clients' writes.
-  Since `26182e1` those 2 s count from the end of that request, so the hold can last the drain's 5 s. A model-run check of restarts
-  measured 4.3 s beside a query of 2.3 s, and the outer transaction expired after a pause of 3.4 s. On `287791b` the hold took 2.0 s,
-  and it committed. Counting as that commit did lets a queued write release the held responses, which fails other clients' writes.
+- A `COMMIT`'s response waits for the closure, which is what keeps its client from beginning a transaction that it cannot end.
 - By reading: a held response still delays a transaction that its client has open on another server or on a WebSocket.
-- Transactions that are open or queued after those 5 s are abandoned as before (`--slow`), unless their clients continue on
-  another server.
+- A client that can reach no other server loses a transaction that it requests over 6 s into the drain, if that is open at the
+  closure. Some request of such a client must fail.
 - The history check's client sends each request to a random server, also a stopped one, and never repeats it. No running
   server sees that request, so that check can still show `OVERLOADED`. So can a load balancer that neither has noticed
   `/health` nor retries a refused connection.

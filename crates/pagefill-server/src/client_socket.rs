@@ -5,11 +5,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
-use tokio::time::{Sleep, sleep};
+
+use crate::client_stall::{StallLimit, StallTimer};
 
 const UNLIMITED: usize = usize::MAX;
 const DISCARDING: usize = usize::MAX - 1;
@@ -54,18 +54,15 @@ impl ReadLimit {
 pub(crate) struct ClientSocket<S> {
     stream: S,
     read_limit: ReadLimit,
-    write_timeout: Duration,
-    /// Present while the client accepts no bytes.
-    write_timer: Option<Pin<Box<Sleep>>>,
+    write_timer: StallTimer,
 }
 
 impl<S: Unpin> ClientSocket<S> {
-    pub fn new(stream: S, read_limit: ReadLimit, write_timeout: Duration) -> Self {
+    pub fn new(stream: S, read_limit: ReadLimit, write_limit: StallLimit) -> Self {
         Self {
             stream,
             read_limit,
-            write_timeout,
-            write_timer: None,
+            write_timer: StallTimer::new(write_limit),
         }
     }
 
@@ -74,15 +71,8 @@ impl<S: Unpin> ClientSocket<S> {
         context: &mut Context,
         write: impl FnOnce(Pin<&mut S>, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        if let Poll::Ready(result) = write(Pin::new(&mut self.stream), context) {
-            self.write_timer = None;
-            return Poll::Ready(result);
-        }
-        let timeout = self.write_timeout;
-        let timer = (self.write_timer).get_or_insert_with(|| Box::pin(sleep(timeout)));
-        ready!(timer.as_mut().poll(context));
-        let message = format!("the client has read nothing for {timeout:?}");
-        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)))
+        let progress = write(Pin::new(&mut self.stream), context);
+        Poll::Ready(ready!(self.write_timer.poll_progress(context, progress))?)
     }
 }
 

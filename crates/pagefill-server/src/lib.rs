@@ -6,6 +6,7 @@ mod backend;
 mod buffer_budget;
 mod client_routes;
 mod client_socket;
+mod client_stall;
 mod direct;
 mod error;
 mod http_drain;
@@ -26,7 +27,8 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use pagefill_cluster::ClientRoutes;
+use pagefill_cluster::{Baton, ClientRoutes};
+use pagefill_format::TenantName;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -99,7 +101,18 @@ impl AppState {
 
     /// Gives open transactions over HTTP time to end, and then cancels `shutdown`.
     pub async fn drain_clients(&self) {
-        self.http_drain.wait_for_transactions().await;
+        // A proxy needs no extension, as it replays a transaction that has expired.
+        let extend_transaction = |tenant: &TenantName, baton: &str| {
+            if let (Upstream::Local(backend), Ok(baton)) =
+                (&self.backend.upstream, Baton::decode(baton))
+            {
+                let (backend, tenant) = (backend.clone(), tenant.clone());
+                tokio::spawn(async move { backend.send_heartbeat(&tenant, baton).await });
+            }
+        };
+        self.http_drain
+            .wait_for_transactions(extend_transaction)
+            .await;
         self.shutdown.cancel();
     }
 }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -35,6 +36,7 @@ pub(crate) use self::connection_table::ConnectionUsage;
 use self::connection_table::{ConnectionTable, CountedStream, compute_max_connection_count};
 use crate::AppState;
 use crate::client_socket::{ClientSocket, ReadLimit};
+use crate::client_stall::{ClientBody, SHUTDOWN_STALL_TIMEOUT, StallLimit};
 use crate::direct::DirectRoute;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -178,11 +180,17 @@ pub(crate) async fn serve_http(
     shutdown: CancellationToken,
 ) -> Result<()> {
     let read_limit = ReadLimit::default();
-    let socket = ClientSocket::new(stream, read_limit.clone(), IDLE_TIMEOUT);
+    let stall_limit = StallLimit {
+        timeout: IDLE_TIMEOUT,
+        shutdown: state.shutdown.clone().into(),
+    };
+    let socket = ClientSocket::new(stream, read_limit.clone(), stall_limit.clone());
+    let has_request = AtomicBool::new(false);
     let usage = ConnectionUsage::find_current();
     let service = service_fn(|request: Request<Incoming>| {
         usage.iter().for_each(|usage| usage.record_request());
-        let mut request = request.map(Body::new);
+        has_request.store(true, Relaxed);
+        let mut request = request.map(|body| Body::new(ClientBody::new(body, stall_limit.clone())));
         match DirectRoute::match_request(&state, &request) {
             Some(route) => Either::Left(route.serve_request(&state, request).map(Ok)),
             None => {
@@ -207,5 +215,10 @@ pub(crate) async fn serve_http(
         result = connection.as_mut() => return Ok(result?),
         () = shutdown_delay => connection.as_mut().graceful_shutdown(),
     }
-    Ok(connection.await?)
+    // hyper waits for the rest of a connection's first header, though not for that of a later one.
+    match timeout(SHUTDOWN_STALL_TIMEOUT, connection.as_mut()).await {
+        Ok(result) => Ok(result?),
+        Err(_) if has_request.load(Relaxed) => Ok(connection.await?),
+        Err(error) => Err(error.into()),
+    }
 }

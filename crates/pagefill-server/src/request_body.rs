@@ -1,5 +1,6 @@
-//! Reads a request's body within limits on its size and on the client's pauses.
+//! Reads a request's body within a limit on its size.
 
+use std::io;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
@@ -9,21 +10,20 @@ use futures::TryStreamExt;
 use tokio::time::timeout;
 
 use crate::ApiError;
-use crate::listener::IDLE_TIMEOUT;
 use crate::sql::BodyBudget;
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns `None` at the end of the body. One that is cut short is an error.
 pub(crate) async fn read_chunk(chunks: &mut BodyDataStream) -> Result<Option<Bytes>, ApiError> {
-    let chunk = timeout(IDLE_TIMEOUT, chunks.try_next())
-        .await
-        .map_err(|_| {
-            let message = format!("no part of the request body has arrived for {IDLE_TIMEOUT:?}");
-            ApiError::new(StatusCode::REQUEST_TIMEOUT, "REQUEST_TIMEOUT", message)
-        })?;
-    chunk.map_err(|error| {
-        ApiError::invalid_request(format!("cannot read the request body: {error}"))
+    chunks.try_next().await.map_err(|error| {
+        let message = format!("cannot read the request body: {error}");
+        match error.into_inner().downcast::<io::Error>() {
+            Ok(error) if error.kind() == io::ErrorKind::TimedOut => {
+                ApiError::new(StatusCode::REQUEST_TIMEOUT, "REQUEST_TIMEOUT", message)
+            }
+            _ => ApiError::invalid_request(message),
+        }
     })
 }
 

@@ -12,13 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, RequestError, run_case
 
-CASES = [
-    Case(
-        bug=238,
-        expected_failure=r"expected the outer COMMIT to succeed, got STREAM_EXPIRED",
-        intermittent="the inner COMMIT must arrive during a query of about 50 ms",
-    )
-]
+CASES = [Case(bug=238)]
 
 QUERY = "WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s WHERE x < 500000) SELECT count(*) FROM s"
 

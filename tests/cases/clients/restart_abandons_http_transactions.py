@@ -14,20 +14,7 @@ from contextlib import suppress
 
 from harness import BugFound, Case, RequestError, run_case
 
-CASES = [
-    Case(bug=238),
-    Case(bug=238, flags="--owner"),
-    Case(
-        bug=238,
-        flags="--slow",
-        expected_failure=r"got \{('(transaction TRANSPORT|transaction OVERLOADED|write OVERLOADED)': \d+(, )?)+\}, and writes",
-    ),
-    Case(
-        bug=238,
-        flags="--readers",
-        expected_failure=r"got \{('(transaction TRANSPORT|transaction OVERLOADED|write OVERLOADED)': \d+(, )?)+\}, and writes",
-    ),
-]
+CASES = [Case(bug=238), Case(bug=238, flags="--owner"), Case(bug=238, flags="--slow"), Case(bug=238, flags="--readers")]
 
 
 def run_scenario(cluster, is_control):

@@ -9,11 +9,10 @@ import signal
 import subprocess
 import time
 
-from harness import BugFound, Case, Cluster, Resources, run_case
+from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SERVER_FLAGS, create_tenant
 
-CASES = [Case(bug=395, expected_failure="shutdown exceeded", intermittent="its trigger depends on timing")]
-RESOURCES = Resources(seconds=80)
+CASES = [Case(bug=395)]
 CLIENT_PROGRAM = """
 const client = require("@libsql/client").createClient({ url: process.argv[1] });
 client.execute("SELECT count(*) FROM t").then(() => console.log("connected"));

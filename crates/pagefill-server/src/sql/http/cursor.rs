@@ -37,10 +37,10 @@ pub(super) async fn serve_cursor(
         _reservations,
     }: Authorized<CursorRequest>,
 ) -> Response {
-    let tracked_request = (state.http_drain).track_request(baton.as_deref(), false);
+    let tracked_request = (state.http_drain).track_request(&tenant, baton.as_deref(), false);
     let mut stream = BackendStream {
         backend: state.backend.clone(),
-        tenant,
+        tenant: tenant.clone(),
         baton: baton.clone(),
     };
     let request = StreamRequest::SpoolBatch { batch };

@@ -82,8 +82,11 @@ async fn forward_request(
         _ => None,
     };
     let baton = fields.baton.as_deref();
-    let tracked_request =
-        (payload.is_some()).then(|| state.http_drain.track_request(baton, closes_stream));
+    let tracked_request = (payload.is_some()).then(|| {
+        state
+            .http_drain
+            .track_request(&tenant, baton, closes_stream)
+    });
     let sender = Sender {
         deadline: deadline?,
         ..create_sender(&parts.headers)

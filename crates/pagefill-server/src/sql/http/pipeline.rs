@@ -141,7 +141,8 @@ async fn execute_pipeline(
         .and_then(|baton| {
             answer_expired_rollback(baton, &body.requests, endpoint == Endpoint::Hrana2)
         });
-    let tracked_request = (state.http_drain).track_request(baton.as_deref(), closes_stream);
+    let tracked_request =
+        (state.http_drain).track_request(&tenant, baton.as_deref(), closes_stream);
     let result = state
         .backend
         .execute(&tenant, body, grant, key, suspicion)

@@ -116,6 +116,38 @@ async fn connection_is_closed_when_its_client_stalls() {
     }
 }
 
+/// The client stalls in its header, in its body, or before it reads the response.
+#[tokio::test(start_paused = true)]
+async fn stalled_client_does_not_block_a_shutdown() {
+    let body = create_pipeline("SELECT hex(zeroblob(30000))").to_string();
+    let request = format!(
+        "POST /t/acme/v3/pipeline HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    for sent_byte_count in [10, request.len() - 1, request.len()] {
+        let server = Server::start(Authenticator::disabled());
+        let (mut client, socket) = tokio::io::duplex(1024);
+        let sent_bytes = &request.as_bytes()[..sent_byte_count];
+        client.write_all(sent_bytes).await.unwrap();
+        let shutdown = server.state.shutdown.clone();
+        let connection = serve_http(
+            socket,
+            server.build_router(),
+            server.state.clone(),
+            shutdown,
+        );
+        let shut_down = async {
+            tokio::time::sleep(Duration::from_secs(33)).await;
+            server.state.shutdown.cancel();
+            tokio::time::sleep(Duration::from_secs(11)).await;
+        };
+        tokio::select! {
+            _ = connection => assert!(server.state.shutdown.is_cancelled()),
+            () = shut_down => panic!("the connection is open after {sent_byte_count} bytes"),
+        }
+    }
+}
+
 #[tokio::test]
 async fn token_is_checked_again_after_the_body() {
     let key = RootKey::from_secret(b"first secret");

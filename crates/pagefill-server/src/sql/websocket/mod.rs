@@ -251,7 +251,11 @@ impl Connection {
                     }
                     continue;
                 }
-                () = async { sleep(drain.get_quiet_interval()).await }, if has_seen_drain => {
+                () = async { sleep(drain.get_quiet_interval()).await }, if drain.is_started() => {
+                    // A client that never answers the ping is closed when the drain times out.
+                    if !has_seen_drain {
+                        continue;
+                    }
                     if !drain.waits_for_transactions() && !self.socket.flow.has_unanswered_request() {
                         break;
                     }
