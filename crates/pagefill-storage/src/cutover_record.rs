@@ -130,18 +130,40 @@ impl IncrementalImport {
     }
 }
 
-/// Creates an empty record with the id `token`, by which an undo recognizes the follower's store.
+/// `copy` omits this object, so it exists only in the store that the follower uses.
+fn format_follower_key(token: u64) -> String {
+    format!("followers/{token:016x}")
+}
+
+/// Creates the objects by which an undo recognizes the follower's store and its copies.
 pub async fn register_cutover_token(store: &Store, token: u64) -> Result<(), StorageError> {
+    (store.put(&format_follower_key(token), Default::default(), Priority::Commit)).await?;
     update_record(store, token, |_| {}).await.map(drop)
+}
+
+/// How a store is related to the follower of a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TokenRegistration {
+    Absent,
+    /// The store began as a copy of the follower's, for a recovery or a rehearsal.
+    Copied,
+    Original,
+}
+
+pub async fn read_token_registration(
+    store: &Store,
+    token: u64,
+) -> Result<TokenRegistration, StorageError> {
+    if read_record(store, token).await?.is_none() {
+        return Ok(TokenRegistration::Absent);
+    }
+    let follower = (store.get(&format_follower_key(token), Priority::Commit)).await?;
+    Ok(follower.map_or(TokenRegistration::Copied, |_| TokenRegistration::Original))
 }
 
 async fn read_record(store: &Store, id: u64) -> Result<Option<CutoverRecord>, StorageError> {
     let record = read_object(store, &format_record_key(id), Priority::Commit).await?;
     Ok(record.map(|(record, _)| record))
-}
-
-pub async fn has_cutover_record(store: &Store, id: u64) -> Result<bool, StorageError> {
-    Ok(read_record(store, id).await?.is_some())
 }
 
 /// Returns whether an import of `cutover_id` is known to have created the present tenant.

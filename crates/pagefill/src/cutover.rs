@@ -28,7 +28,7 @@ pub struct CutoverArgs {
     #[arg(long)]
     undo: bool,
 
-    /// Undo although the store of `import --cutover` is down, or an earlier release has cut over
+    /// Undo after a disaster recovery, while the store of `import --cutover` is down, or for an earlier release's cutover
     #[arg(long, requires = "undo")]
     force: bool,
 

@@ -15,7 +15,7 @@ from support.processes import read_log
 from support.store import build_store_flags
 from support.tenant import try_statement
 
-CASES = [Case(bug=472, expected_failure="expected at most one side to accept writes")]
+CASES = [Case(bug=472)]
 
 
 def start_rehearsal(cluster: Cluster) -> None:

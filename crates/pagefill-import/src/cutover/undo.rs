@@ -6,7 +6,8 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use futures::{StreamExt, future::try_join_all, stream};
 use pagefill_format::TenantName;
 use pagefill_storage::{
-    CopyError, StorageError, check_not_copy, has_cutover_record, is_store_in_use, undo_cutover,
+    CopyError, StorageError, TokenRegistration, check_not_copy, is_store_in_use,
+    read_token_registration, undo_cutover,
 };
 use pagefill_store::{Store, StoreOptions, Tuning};
 
@@ -32,12 +33,12 @@ fn check_no_tenant(tenant: Option<&TenantName>) -> Result<()> {
 struct FollowerCancellation {
     /// The tenants that they have created.
     tenants: Vec<TenantName>,
-    /// False if an earlier follower may use another store.
-    has_all_tokens: bool,
+    /// The registration of each follower's token.
+    registrations: Vec<TokenRegistration>,
 }
 
 /// Records in the store that the cutovers of `imports` are undone. Fails unless that is the store of
-/// the last follower.
+/// the last follower, or began as a copy of it.
 async fn cancel_followers(
     imports: &PendingImports,
     options: &StoreOptions,
@@ -50,10 +51,10 @@ async fn cancel_followers(
     let cancel = async {
         let store = Store::connect(options, Tuning::default())?;
         check_not_copy(&store).await?;
-        let find_token = |id: &u64| has_cutover_record(&store, *id);
-        let has_tokens = try_join_all(imports.token_ids.iter().map(find_token)).await?;
-        let is_follower_store = match has_tokens.last() {
-            Some(has_token) => *has_token,
+        let find_token = |id: &u64| read_token_registration(&store, *id);
+        let registrations = try_join_all(imports.token_ids.iter().map(find_token)).await?;
+        let is_follower_store = match registrations.last() {
+            Some(registration) => *registration != TokenRegistration::Absent,
             None => is_store_in_use(&store).await?,
         };
         if !is_follower_store {
@@ -61,7 +62,7 @@ async fn cancel_followers(
         }
         anyhow::Ok(Some(FollowerCancellation {
             tenants: undo_cutover(&store, &imports.cutover_ids).await?,
-            has_all_tokens: !has_tokens.contains(&false),
+            registrations,
         }))
     };
     let result = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel).await;
@@ -104,7 +105,16 @@ async fn cancel_imports(
         match cancel_followers(imports, options).await {
             Ok(cancellation) => {
                 check_no_tenant(cancellation.tenants.first())?;
-                if !cancellation.has_all_tokens {
+                let has_token = |registration| cancellation.registrations.contains(&registration);
+                if has_token(TokenRegistration::Copied) {
+                    override_error(anyhow!(
+                        "{} began as a copy of the import's store, and lacks any tenant that was created \
+                         there later; pass that import's --store, or after a disaster recovery stop the \
+                         import and the original cluster, and pass --force",
+                        options.store
+                    ))?;
+                }
+                if has_token(TokenRegistration::Absent) {
                     override_error(anyhow!(
                         "the import of an earlier cutover has used another store; stop it, delete its \
                          tenant if that exists, and pass --force"

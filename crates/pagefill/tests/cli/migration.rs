@@ -814,6 +814,24 @@ async fn undo_of_a_follower_needs_its_store_even_if_forced() {
 }
 
 #[tokio::test]
+async fn undo_with_a_copy_of_the_followers_store_needs_force() {
+    let mut fixture = Fixture::new().await;
+    let mut writer = ReplicaWriter::new(&fixture, "source.db", "replica");
+    expect_success(fixture.build_store_command("import", &["other", "replica", ACCEPT_MISSING]))
+        .await;
+    let (follower, _) = FollowProcess::start(&fixture).await;
+    expect_success(build_copy(&fixture)).await;
+    run_cutover(&fixture, "source.db", &mut writer).await;
+    assert!(follower.wait_for_exit().await);
+    fixture.location.bucket = "copy".to_owned();
+    let _cluster = fixture.start_cluster(1, &["--wal-size", "8MiB"]).await;
+    expect_failure(build_undo(&fixture, &[]), "began as a copy").await;
+    assert!(!accepts_writes(&fixture, "source.db"));
+    expect_success(build_undo(&fixture, &["--force"])).await;
+    assert!(accepts_writes(&fixture, "source.db"));
+}
+
+#[tokio::test]
 async fn plain_import_creates_no_tenant_after_a_commit_during_its_upload() {
     for (journal_mode, flags) in [
         ("WAL", &[][..]),
