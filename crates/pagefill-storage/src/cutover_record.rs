@@ -137,7 +137,12 @@ fn format_follower_key(token: u64) -> String {
 
 /// Creates the objects by which an undo recognizes the follower's store and its copies.
 pub async fn register_cutover_token(store: &Store, token: u64) -> Result<(), StorageError> {
-    (store.put(&format_follower_key(token), Default::default(), Priority::Commit)).await?;
+    (store.put(
+        &format_follower_key(token),
+        Default::default(),
+        Priority::Commit,
+    ))
+    .await?;
     update_record(store, token, |_| {}).await.map(drop)
 }
 

@@ -51,8 +51,8 @@ pub use creation::{
     import_database, import_file, import_temporary_file, is_store_in_use,
 };
 pub use cutover_record::{
-    TokenRegistration, is_created_by_cutover, read_token_registration, register_cutover_token, undo_activation,
-    undo_cutover,
+    TokenRegistration, is_created_by_cutover, read_token_registration, register_cutover_token,
+    undo_activation, undo_cutover,
 };
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;

@@ -15,15 +15,7 @@ from support.processes import kill_servers
 from support.store import delete_object, list_log_keys
 from support.tenant import start_group, try_statement
 
-CASES = [
-    Case(bug=457),
-    Case(
-        bug=457,
-        flags="--outsider",
-        expected_failure=r"expected 5 acknowledged rows or an error, got \[\(2,\)\]",
-        intermittent="the fourth server has the proof if it has attempted a takeover before the partition",
-    ),
-]
+CASES = [Case(bug=457), Case(bug=457, flags="--outsider")]
 COUNT_SQL = "SELECT count(*) FROM t"
 
 

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use pagefill_format::{NodeIdentity, Ownership, TenantName, envelope::Envelope};
 use pagefill_storage::{KnownEnd, Log, StorageError, run_blocking};
 use parking_lot::Mutex;
@@ -249,9 +249,9 @@ impl Replication {
         result
     }
 
-    /// Gives this server and the head's group the proof that `log` has lost records, so that each
-    /// refuses a takeover also when it cannot reach the others.
-    pub(super) async fn announce_gap(&self, log: &Log) {
+    /// Gives the bucket, this server and the head's group the proof that `log` has lost records, so
+    /// that any server refuses a takeover also when it cannot reach the others.
+    pub(super) async fn announce_gap(&self, log: &Arc<Log>) {
         let (end, ownership) = {
             let head = log.lock_head();
             (head.get_proven_end(), head.state.ownership.clone())
@@ -268,7 +268,14 @@ impl Replication {
             |server| (self.peers).send_live(server, Message::RecordLogEnd(tenant.clone(), end));
         let servers = self.registry.get_members();
         let sends = join_all(servers.iter().filter(is_member).map(send_end));
-        _ = timeout(PEER_TIMEOUT, sends).await;
+        // A task, so that a slow store gets the proof after the timeout too.
+        let log = log.clone();
+        let storing = self.process.spawn(async move {
+            if let Err(error) = log.store_proof().await {
+                tracing::warn!(tenant = %log.bucket.tenant, %error, "cannot store the proof of lost records");
+            }
+        });
+        _ = timeout(PEER_TIMEOUT, join(sends, storing)).await;
     }
 
     /// Keeps `end`, which a server has seen, as if this one had.

@@ -340,6 +340,38 @@ async fn no_server_seals_the_slot_of_a_last_record_that_the_restarted_owner_has_
 }
 
 #[tokio::test(start_paused = true)]
+async fn reported_loss_of_a_last_record_outlives_every_disk_until_the_record_returns() {
+    let mut cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    cluster.insert_rows(owner, 3).await;
+    let row_count = cluster.count_rows(owner).await.unwrap();
+    cluster.crash_servers(&[0, 1, 2, 3]);
+    let (bucket, lost_key) = (
+        cluster.network.bucket.clone(),
+        cluster.list_keys("/app/log/").await.pop().unwrap(),
+    );
+    let lost_record = bucket.get(&lost_key).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&lost_key).await.unwrap();
+    let data_directory = cluster.processes[owner].data_directory.clone();
+    cluster.start_server_in(owner, data_directory).await;
+    sleep(SETTLING_TIME).await;
+    cluster.count_rows(owner).await.unwrap_err();
+
+    cluster.crash_servers(&[owner]);
+    for index in 0..4 {
+        cluster.start_server(index, None).await;
+    }
+    sleep(SETTLING_TIME).await;
+    let error = cluster.count_rows(0).await.unwrap_err();
+    assert!(error.message.contains(lost_key.as_ref()), "{error}");
+
+    bucket.put(&lost_key, lost_record.into()).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    cluster.insert_rows(0, 1).await;
+    assert_eq!(cluster.count_rows(0).await.unwrap(), row_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn process_that_was_slow_to_start_does_not_replace_the_mark_of_a_later_one() {
     let mut cluster = Cluster::start(3, Durability::Replicated).await;
     cluster.crash_servers(&[0]);

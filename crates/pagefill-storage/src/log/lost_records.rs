@@ -9,13 +9,17 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use pagefill_format::{Epoch, HistoryMark, LogRecord, LogState, Position, Slot};
+use pagefill_format::{
+    Commit, Epoch, HistoryMark, LogRecord, LogState, Position, Slot, envelope::Envelope,
+};
 use pagefill_store::Priority;
 
 use crate::{LeaseStart, Log, StorageError, TenantBucket, reachability::END_OF_LOG};
 
 /// An owner has fewer records in flight, so one round of reads finds a proof if there is one.
 const READ_CONCURRENCY: usize = 16;
+/// The records of `Log::store_proof` have slots from this one on, which no owner reaches.
+const FIRST_PROOF_SLOT: u64 = 900_000_000_000;
 
 /// How far the log is known to reach.
 #[derive(Clone, Copy, Default)]
@@ -77,6 +81,24 @@ impl Log {
     pub fn record_proof(&self, position: Position) {
         let proofs = &mut self.lock_head().proofs;
         proofs.position = proofs.position.max(position);
+    }
+
+    /// Stores a record that proves the head's proven end to every reader of the bucket. It has no
+    /// effect once the lost records are back, as it proves no more than they do.
+    pub async fn store_proof(&self) -> Result<(), StorageError> {
+        let Some(end) = self.lock_head().get_proven_end() else {
+            return Ok(());
+        };
+        let record = LogRecord::Commit(Commit {
+            durable_slot_count: end.position.slot.get(),
+            ..Commit::default()
+        });
+        let key = (self.bucket).format_record_key(end.position.add_slots(FIRST_PROOF_SLOT));
+        Ok((self
+            .bucket
+            .store
+            .put(&key, record.encode(), Priority::Commit))
+        .await?)
     }
 
     /// Records that a member of `epoch` has seen `entry_count` of its entries in the bucket.
@@ -157,9 +179,12 @@ impl<'a> LogListing<'a> {
         Ok(())
     }
 
-    /// Returns whether the listing has no record at or after `position`.
+    /// Returns whether the listing has no record at or after `position`, except those of `Log::store_proof`.
     pub async fn ends_before(&mut self, position: Position) -> Result<bool, StorageError> {
-        while self.positions.iter().flatten().next_back() < Some(&position) {
+        let is_in_log = |listed: &&Position| {
+            listed.slot.get() < FIRST_PROOF_SLOT || listed.epoch > position.epoch
+        };
+        while self.positions.iter().flatten().rfind(is_in_log) < Some(&position) {
             if !self.read_page().await? {
                 return Ok(true);
             }
