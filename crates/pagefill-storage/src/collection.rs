@@ -255,7 +255,7 @@ pub async fn collect_closed_tenant(
     {
         return Ok(report_unchanged(previous));
     }
-    let expiry = Expiry::read(&bucket.store).await?;
+    let expiry = Expiry::read(&bucket.store, &previous).await?;
     let released_pins = find_released_pins(bucket, &previous.pins).await;
     if is_clean && released_pins.is_empty() && !expiry.would_change(&previous) {
         return Ok(report_unchanged(previous));
@@ -323,7 +323,7 @@ impl Compactor {
     /// Returns whether a collection would release a restore point or a deleted tenant.
     pub fn has_expired_states(&self, settings: &ClusterSettings) -> bool {
         let manifest = self.log.lock_head().manifest.clone();
-        Expiry::new(settings, &self.log.bucket.store).would_change(&manifest)
+        Expiry::new(settings, &self.log.bucket.store, 0).would_change(&manifest)
     }
 
     /// Expires restore points by the retention in the bucket, and returns what is unreachable then.
@@ -332,7 +332,7 @@ impl Compactor {
         let (manifest, _) = bucket.read_active_manifest(Priority::Maintenance).await?;
         let released_pins = find_released_pins(bucket, &manifest.pins).await;
         let inventory = Inventory::take(bucket, released_pins).await?;
-        let expiry = Expiry::read(&bucket.store).await?;
+        let expiry = Expiry::read(&bucket.store, &manifest).await?;
         let _publishing = self.publish_lock.lock().await;
         let epoch = self.get_epoch();
         let unpublished: Vec<_> = self.running_jobs.lock().keys().copied().collect();

@@ -187,7 +187,7 @@ pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, Storage
         // `repair_listings` requests a sweep for a tenant that has no entry.
         TenantLifecycle::Active => bucket.register(manifest.state.first_epoch).await?,
     }
-    let expiry = Expiry::read(&bucket.store).await?;
+    let expiry = Expiry::read(&bucket.store, &manifest).await?;
     let released_pins = find_released_pins(bucket, &manifest.pins).await;
     let is_unchanged = released_pins.is_empty() && !expiry.would_change(&manifest);
     if is_unchanged && !manifest.deleted_tenants.is_empty() {

@@ -3,6 +3,7 @@
 
 mod activation_fence;
 mod bucket;
+mod clock_leads;
 mod collection;
 mod compaction;
 mod copy;

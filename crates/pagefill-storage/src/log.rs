@@ -49,6 +49,7 @@ pub use self::{
 use crate::{
     Layer, LayerStack, LeaseStart, StorageError, TenantBucket,
     bucket::{StoredManifest, report_corruption, retry_corrupt_read},
+    clock_leads::ClockLead,
 };
 
 /// The least time between the commit of a manifest and the deletion of anything that it released.
@@ -81,6 +82,7 @@ pub struct Log {
     tail_records: Mutex<VecDeque<(Position, LogRecord)>>,
     position: watch::Sender<Position>,
     observer: OnceLock<Weak<dyn LogObserver>>,
+    stored_clock_lead: Mutex<Option<ClockLead>>,
 }
 
 /// Returns `manifest` without its trailers, and as it is stored. That form shares its trailers with `stack`.
@@ -171,6 +173,7 @@ impl Log {
             tail_records: Mutex::default(),
             position,
             observer: OnceLock::new(),
+            stored_clock_lead: Mutex::default(),
         })
     }
 
@@ -537,6 +540,17 @@ impl Log {
         }
     }
 
+    async fn store_clock_lead(&self, priority: Priority) -> Result<(), StorageError> {
+        let store = &self.bucket.store;
+        if let Some(lead) = ClockLead::measure(store)
+            && Some(lead) != *self.stored_clock_lead.lock()
+        {
+            Box::pin(lead.store(store, priority)).await?;
+            *self.stored_clock_lead.lock() = Some(lead);
+        }
+        Ok(())
+    }
+
     /// Creates the record at `position`. Returns the record that was there instead, if any.
     /// After an error the record may exist, now or later.
     pub async fn create_record(
@@ -546,7 +560,7 @@ impl Log {
         priority: Priority,
     ) -> Result<Option<LogRecord>, StorageError> {
         let key = self.bucket.format_record_key(position);
-        retry_corrupt_read(|| async {
+        let create = retry_corrupt_read(|| async {
             match self
                 .bucket
                 .store
@@ -558,8 +572,9 @@ impl Log {
                     .map(Some)
                     .map_err(report_corruption(&key)),
             }
-        })
-        .await
+        });
+        let (other, stored) = tokio::join!(biased; create, self.store_clock_lead(priority));
+        stored.and(other)
     }
 
     /// Creates `record`, whose encoding is `bytes`, at `position` if that slot is free, and moves the

@@ -3,7 +3,10 @@
 use pagefill_format::{ClusterSettings, Manifest, RestorePoint};
 use pagefill_store::{Priority, Store};
 
-use crate::{StorageError, read_cluster_settings, replay::correct_timestamp};
+use crate::{
+    StorageError, clock_leads::read_max_clock_lead_ms, read_cluster_settings,
+    replay::correct_timestamp,
+};
 
 const MAX_POINT_COUNT: usize = 32;
 /// Replaying this many transactions is cheaper than retaining one more set of layers.
@@ -56,9 +59,11 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    pub fn new(settings: &ClusterSettings, store: &Store) -> Self {
+    /// A state may have been replaced up to `clock_lead_ms` after its successor's date.
+    pub fn new(settings: &ClusterSettings, store: &Store, clock_lead_ms: u64) -> Self {
         let bounds = store.get_time_bounds();
-        let (now_ms, latest_ms) = (bounds.earliest_ms, bounds.latest_ms);
+        let latest_ms = bounds.latest_ms;
+        let now_ms = (bounds.earliest_ms).min(latest_ms.saturating_sub(clock_lead_ms));
         let cutoff_ms = match settings.retention_ms {
             _ if now_ms < settings.expiry_start_ms => None,
             Some(0) => Some(u64::MAX),
@@ -70,11 +75,23 @@ impl Expiry {
         }
     }
 
-    /// Uses the settings that are in the bucket now.
-    pub async fn read(store: &Store) -> Result<Self, StorageError> {
+    /// Uses the settings that are in the bucket now. Nothing expires unless something in `manifest`
+    /// is due, which saves most collections the listing of the clock leads.
+    pub async fn read(store: &Store, manifest: &Manifest) -> Result<Self, StorageError> {
         let settings = read_cluster_settings(store, Priority::Maintenance).await?;
         store.confirm_clock().await?;
-        Ok(Self::new(&settings, store))
+        let expiry = Self::new(&settings, store, 0);
+        match settings.retention_ms {
+            None | Some(0) => Ok(expiry),
+            Some(retention_ms) if expiry.would_change(manifest) => {
+                let clock_lead_ms = read_max_clock_lead_ms(store, retention_ms).await?;
+                Ok(Self::new(&settings, store, clock_lead_ms))
+            }
+            Some(_) => Ok(Self {
+                cutoff_ms: None,
+                ..expiry
+            }),
+        }
     }
 
     fn has_expired(self, replaced_at_ms: u64) -> bool {

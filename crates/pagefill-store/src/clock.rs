@@ -268,21 +268,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the event time follows the second wrong date")]
-    async fn expected_failure_of_bug_455_event_time_disregards_two_wrong_dates() {
-        const HOUR_MS: u64 = 3_600_000;
-        let (clock, wall_ms) = (StoreClock::default(), read_wall_clock_ms());
-        for date_ms in [wall_ms + HOUR_MS, wall_ms - HOUR_MS] {
-            let sent_at = Instant::now();
-            (0..CONFIRMING_REPLY_COUNT).for_each(|_| clock.record_date(date_ms, sent_at));
-        }
-        assert!(
-            clock.get_event_time_ms().abs_diff(wall_ms) < 30_000,
-            "the event time follows the second wrong date"
-        );
-    }
-
-    #[tokio::test]
     async fn one_reply_that_agrees_with_the_host_ends_a_wrong_date() {
         let clock = StoreClock::default();
         clock.record_date(read_wall_clock_ms() + 90_000_000, Instant::now());

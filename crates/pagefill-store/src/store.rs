@@ -150,6 +150,11 @@ impl Store {
         self.client.backends.clock.get_event_time_ms()
     }
 
+    /// Returns by how much this host's clock is ahead of `get_event_time_ms`.
+    pub fn get_host_lead_ms(&self) -> u64 {
+        (self.get_time_bounds().latest_ms).saturating_sub(self.get_event_time_ms())
+    }
+
     /// Returns the current time according to both the store and this host.
     pub fn get_time_bounds(&self) -> TimeBounds {
         self.client.backends.clock.get_time_bounds()

@@ -22,7 +22,7 @@ CASES = [
     Case(bug=455),
     Case(bug=455, flags="--undelete"),
     Case(bug=455, flags="--commit"),
-    Case(bug=455, flags="--commit --restart", expected_failure="expected the state that the commit replaced"),
+    Case(bug=455, flags="--commit --restart"),
 ]
 DATE_OFFSET_SECONDS = -25 * 3600
 ROW_COUNT = 5

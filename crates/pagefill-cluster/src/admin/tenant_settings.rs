@@ -179,8 +179,7 @@ impl TenantCommands {
     /// A revocation covers this host's time, and cannot be taken back. This fails if that time is far
     /// ahead of the store's, unless the store has stepped back from it.
     pub fn check_host_clock_lead(&self) -> Result<(), RequestError> {
-        let store = &self.process.store;
-        let lead_ms = (store.get_time_bounds().latest_ms).saturating_sub(store.get_event_time_ms());
+        let lead_ms = self.process.store.get_host_lead_ms();
         if Duration::from_millis(lead_ms) > MAX_STORE_CLOCK_SKEW {
             return Err(ErrorKind::Unavailable.with_message(format!(
                 "the store's clock is {} s behind that of server {}, so a revocation could miss earlier tokens or refuse new ones; correct the clock, or use another server",

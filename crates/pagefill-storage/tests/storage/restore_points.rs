@@ -248,6 +248,61 @@ async fn wrong_date_of_the_store_expires_nothing() {
     }
 }
 
+/// Returns a client of `backend` whose replies have had the dates at `day_offsets` from the host's clock.
+fn connect_with_dates(backend: &Arc<InMemory>, day_offsets: &[i64]) -> Store {
+    let clock = Arc::new(StoreClock::default());
+    let host_time_ms = clock.get_unix_time_ms();
+    for day_count in day_offsets {
+        let date_ms = host_time_ms.saturating_add_signed(day_count * DAY.as_millis() as i64);
+        (0..8).for_each(|_| clock.record_date(date_ms, tokio::time::Instant::now()));
+    }
+    Store::from_object_store_with_clock(backend.clone(), clock, Tuning::default())
+}
+
+/// Replaces the state of txid 1 by a commit of `store`'s date.
+async fn replace_first_state(store: &Store) -> Owner {
+    let mut owner = Owner::import(store, "app", Pages::generate(512, 300), DAY).await;
+    owner.timestamp_ms = store.get_event_time_ms();
+    owner.commit_small_writes(1).await;
+    owner
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_of_a_server_that_has_seen_only_wrong_dates_expires_nothing_early() {
+    for day_offsets in [&[-2][..], &[2, -2]] {
+        for collector_offset in [0, -1] {
+            let backend = Arc::new(InMemory::new());
+            let owner = replace_first_state(&connect_with_dates(&backend, day_offsets)).await;
+            let store = connect_with_dates(&backend, &[collector_offset]);
+            let successor = owner.read_from(&store).start_successor().await;
+            successor.rewrite_backup().await;
+            successor.check_every_state().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_host_delays_no_expiry() {
+    let backend = Arc::new(InMemory::new());
+    let owner = replace_first_state(&connect_with_dates(&backend, &[-30])).await;
+    owner.rewrite_backup().await;
+    owner.check_every_state().await;
+    // The store's clock advances by two days, and the host's wall clock stays 28 days ahead of it.
+    tokio::time::sleep(2 * DAY).await;
+    // The fast host's lead is in the future for a server whose clocks agree with the store.
+    let clock = Arc::new(StoreClock::new(owner.store.get_unix_time_ms()));
+    let store = Store::from_object_store_with_clock(backend, clock, Tuning::default());
+    let successor = owner.read_from(&store).start_successor().await;
+    successor.collect_garbage().await;
+    assert_refused(
+        &successor,
+        RestoreTarget::Txid(Txid::FIRST),
+        &["no restore point"],
+    )
+    .await;
+    assert_eq!(list_keys(&store, "clock-leads").await, [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn history_of_a_tenant_that_writes_rarely_expires_on_time() {
     let mut owner = Owner::create(DAY).await;
