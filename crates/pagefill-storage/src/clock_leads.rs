@@ -11,8 +11,10 @@ use pagefill_store::{Priority, Store, TimeBounds};
 use crate::StorageError;
 
 const KEY_PREFIX: &str = "cluster/clock-leads/";
-/// A smaller lead is not stored, and a larger one is rounded up to a multiple of this.
-const LEAD_RESOLUTION_MS: u64 = Duration::from_mins(1).as_millis() as u64;
+/// A smaller lead is not stored, and makes a state expire that much early at most.
+const MIN_LEAD_MS: u64 = Duration::from_mins(1).as_millis() as u64;
+/// A lead is rounded up to a multiple of this, so that a server's tenants share an object.
+const LEAD_RESOLUTION_MS: u64 = 1000;
 /// A server stores its lead once in each such period in which it writes a record.
 const PERIOD_MS: u64 = Duration::from_mins(1).as_millis() as u64;
 
@@ -27,10 +29,15 @@ impl ClockLead {
     /// Returns the present lead of this host, unless it is small.
     pub fn measure(store: &Store) -> Option<Self> {
         let (host_time_ms, lead_ms) = (store.get_time_bounds().latest_ms, store.get_host_lead_ms());
-        (lead_ms > LEAD_RESOLUTION_MS).then(|| Self {
+        (lead_ms > MIN_LEAD_MS).then(|| Self {
             host_time_ms: host_time_ms - host_time_ms % PERIOD_MS,
             lead_ms: lead_ms.next_multiple_of(LEAD_RESOLUTION_MS),
         })
+    }
+
+    /// Returns whether `other` need not be stored after this one.
+    pub fn covers(self, other: Self) -> bool {
+        self.host_time_ms == other.host_time_ms && self.lead_ms >= other.lead_ms
     }
 
     fn format_key(self) -> String {
@@ -53,7 +60,7 @@ impl ClockLead {
     /// ahead of both clocks comes from a fast host, whose records have correct dates.
     fn is_relevant(self, bounds: TimeBounds, retention_ms: u64) -> bool {
         let now_ms = (bounds.latest_ms).min(bounds.earliest_ms.saturating_add(self.lead_ms));
-        self.host_time_ms <= bounds.latest_ms + LEAD_RESOLUTION_MS
+        self.host_time_ms <= bounds.latest_ms + MIN_LEAD_MS
             && now_ms.saturating_sub(self.host_time_ms) < retention_ms.saturating_add(2 * PERIOD_MS)
     }
 }
