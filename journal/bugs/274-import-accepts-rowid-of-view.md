@@ -10,8 +10,9 @@
 - **Tests:** `import::schema_that_uses_the_rowid_of_a_view_is_refused` and `import::views_of_a_tenant_have_no_rowid`.
 - **Cost:** a schema written for a newer SQLite is refused if it is ambiguous in this way, since a file does not say which build uses it. A table's
   triggers are also refused if one has a rowid name and they do not compile, as they cannot be compared then.
-- **Open, a false refusal:** an object with a rowid name and a view inside a parenthesized join. The old mode adds the view's rowid to that
-  join's columns, so the bytecode differs although no name uses it. Remove the parentheses. The expected failure is
+- **A false refusal, fixed:** an object with a rowid name and a view inside a parenthesized join. The old mode adds the view's rowid to that
+  join's columns, so the bytecode differs although no name uses it. An object is no longer compared if each of its rowid names is qualified by
+  a table that it names once, outside any parenthesized join. Versions can differ for a table inside one, so that is still refused. The case is
   `tests/cases/migration/import_refuses_view_in_parenthesized_join.py`.
 - **Time:** `import --all` of 300 small files with an FTS5 trigger took 1.8 and 2.5 s, against 1.3 and 1.6 s with `0fdca77`, on a store of 1 to 2 ms.
 

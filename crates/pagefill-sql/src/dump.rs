@@ -18,6 +18,7 @@ use self::literal::append_literal;
 pub(crate) use self::load::DumpStatement;
 use self::load::{CREATE_STAT4_SQL, LOCK_SQL, UNLOCK_SQL};
 use self::virtual_table::VirtualTable;
+pub use self::virtual_table::list_false_shadow_tables;
 use crate::cursor::SpoolWriter;
 use crate::executor::{Executor, RowCounts, catch_allocation_failure};
 use crate::lexer::{DUMPED_INDEX_MARKER, is_any_keyword, split_tokens, unquote_name};

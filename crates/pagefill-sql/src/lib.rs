@@ -44,6 +44,7 @@ pub use client_patterns::{
     find_lone_auto_vacuum, is_object_call, make_transaction_atomic, track_transaction_object,
 };
 pub use counters::{Counters, SetZeros};
+pub use dump::list_false_shadow_tables;
 pub use executor::{FileRecovery, RowCounts};
 pub use expected_transaction::{Boundary, ExpectedTransaction};
 pub use failure::{FileFailure, LostResult, OverdueCause};

@@ -16,7 +16,7 @@ import sys
 from harness import BugFound, Case, Cluster, RequestError, run_case, send_request
 from support.cluster import SMALL_SERVER_FLAGS
 
-CASES = [Case(bug=435, expected_failure="may not be modified"), Case(bug=434, flags="--dump")]
+CASES = [Case(bug=435), Case(bug=434, flags="--dump")]
 
 
 def check_import(cluster: Cluster, table: str) -> str:

@@ -7,7 +7,7 @@ import sqlite3
 
 from harness import BugFound, Case, Cluster, run_case
 
-CASES = [Case(bug=274, expected_failure=r"view report: older versions resolve a name")]
+CASES = [Case(bug=274)]
 
 SCHEMA = """
 CREATE TABLE items (name); CREATE TABLE sales (name);

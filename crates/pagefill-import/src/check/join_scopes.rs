@@ -63,3 +63,40 @@ pub fn has_name_in_join(sql: &str, name: &str) -> bool {
         .filter(|index| is_any_keyword(tokens[*index].text, &["SELECT", "UPDATE"]))
         .any(has_name)
 }
+
+/// Returns whether the token at `index` directly follows `FROM` or `JOIN`, outside any parenthesized join.
+fn is_plain_source(tokens: &[Token], index: usize) -> bool {
+    let (earlier, depth) = (&tokens[..index], tokens[index].depth);
+    let scope_start = earlier.iter().rposition(|token| token.depth < depth);
+    matches!(earlier, [.., previous, keyword]
+        if is_any_keyword(keyword.text, &["FROM", "JOIN"]) && !is_any_keyword(previous.text, &["DISTINCT"]))
+        && scope_start.is_none_or(|start| is_any_keyword(tokens[start + 1].text, &["SELECT"]))
+}
+
+/// Returns whether each of `names` in `sql` is qualified by one of the lowercase `tables` or its alias,
+/// which nothing else in `sql` can mean. Every version of SQLite resolves such a name alike.
+pub fn has_only_table_qualifiers(sql: &str, names: &[&str], tables: &[String]) -> bool {
+    let tokens = list_tokens(sql);
+    let get_name = |index: usize| unquote_name(tokens[index].text).to_ascii_lowercase();
+    // A common table expression can hide a table.
+    let has_common_table = tokens
+        .iter()
+        .any(|token| is_any_keyword(token.text, &["WITH"]));
+    let is_table = |index| is_plain_source(&tokens, index) && tables.contains(&get_name(index));
+    let is_table_qualifier = |qualifier: String| {
+        let is_definition = |index: &usize| {
+            get_name(*index) == qualifier
+                && tokens.get(index + 1).is_none_or(|next| next.text != ".")
+        };
+        match Vec::from_iter((2..tokens.len()).filter(is_definition))[..] {
+            _ if is_any_keyword(&qualifier, &["NEW", "OLD"]) => false,
+            [index] if is_any_keyword(tokens[index - 1].text, &["AS"]) => is_table(index - 2),
+            [index] => is_table(index) || is_table(index - 1),
+            _ => false,
+        }
+    };
+    !has_common_table
+        && (2..tokens.len())
+            .filter(|index| names.contains(&get_name(*index).as_str()))
+            .all(|index| tokens[index - 1].text == "." && is_table_qualifier(get_name(index - 2)))
+}

@@ -11,9 +11,9 @@ mod row_sizes;
 mod semantics;
 mod view_rowids;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use pagefill_sql::register_stoppable_functions;
+use pagefill_sql::{list_false_shadow_tables, register_stoppable_functions};
 use rusqlite::Connection;
 
 pub use computed_indexes::rebuild_stale_indexes;
@@ -42,10 +42,22 @@ pub struct CheckOptions {
 #[error("the integrity check failed")]
 pub struct IntegrityCheckFailure;
 
+fn check_shadow_names(connection: &Connection) -> Result<()> {
+    let tables = list_false_shadow_tables(connection)?;
+    ensure!(
+        tables.is_empty(),
+        "servers refuse writes to a table with a name that a virtual table reserves; recreate the \
+         virtual table under another name, or rename the other with ALTER TABLE:\n  table {}",
+        tables.join("\n  table ")
+    );
+    Ok(())
+}
+
 /// Leaves the servers' functions registered on `connection`, for the checks and repairs that follow.
 fn check_schema(connection: &Connection, policy: CheckPolicy) -> Result<()> {
     register_stoppable_functions(connection)?;
     extensions::check_extensions(connection)?;
+    check_shadow_names(connection)?;
     if !policy.accepts_server_semantics {
         semantics::check_semantics(connection)?;
     }

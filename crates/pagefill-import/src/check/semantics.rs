@@ -5,13 +5,20 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use pagefill_hrana::lexer::{is_any_keyword, locate_tokens, split_tokens, unquote_name};
+use pagefill_hrana::lexer::{
+    Token, is_any_keyword, list_tokens, locate_tokens, starts_with_keywords, unquote_name,
+};
 use rusqlite::Connection;
 
 use crate::sql::query_texts;
 
 /// A name after one of these is followed by a list of columns, if it is that of a table or view.
 const TABLE_KEYWORDS: [&str; 6] = ["TABLE", "VIEW", "EXISTS", "INTO", "REFERENCES", "."];
+/// An operand or a name follows each of these, and so never the operator `REGEXP`.
+const OPERAND_PREFIXES: [&str; 25] = [
+    "(", ",", ".", "=", "<", ">", "|", "SELECT", "DISTINCT", "FROM", "JOIN", "ON", "WHERE", "AND",
+    "OR", "AS", "SET", "CASE", "WHEN", "THEN", "ELSE", "INTO", "UPDATE", "BY", "OF",
+];
 /// `u128` holds this many digits, and a double has less than half as many.
 const PRECISION_DIGIT_COUNT: usize = 36;
 
@@ -86,13 +93,23 @@ fn measure_number(sql: &str) -> usize {
 
 /// Returns the lowercase names that `sql` uses like functions.
 fn list_calls(sql: &str, table_names: &[String]) -> Vec<String> {
-    let tokens = Vec::from_iter(split_tokens(sql));
-    let find_call = |window: &[&str]| {
-        let name = unquote_name(window[1]).to_lowercase();
-        let is_table = table_names.contains(&name) && is_any_keyword(window[0], &TABLE_KEYWORDS);
-        ((window[2] == "(" && !is_table) || is_any_keyword(window[1], &["REGEXP"])).then_some(name)
+    // Each expression of a table has parentheses within those of its columns.
+    let min_depth = 2 * usize::from(starts_with_keywords(sql, &["CREATE", "TABLE"]));
+    let find_call = |[previous, token, next]: &[Token; 3]| {
+        let name = unquote_name(token.text).to_lowercase();
+        let is_table =
+            table_names.contains(&name) && is_any_keyword(previous.text, &TABLE_KEYWORDS);
+        let is_type = is_any_keyword(previous.text, &["AS"]);
+        let is_operator = is_any_keyword(token.text, &["REGEXP"])
+            && !is_any_keyword(previous.text, &OPERAND_PREFIXES)
+            && !is_any_keyword(next.text, &[",", ")", ";", "=", "FROM"]);
+        let is_call = next.text == "(" && !is_table && !is_type;
+        (token.depth >= min_depth && (is_call || is_operator)).then_some(name)
     };
-    tokens.windows(3).filter_map(find_call).collect()
+    list_tokens(sql)
+        .array_windows()
+        .filter_map(find_call)
+        .collect()
 }
 
 pub fn check_semantics(connection: &Connection) -> Result<()> {
@@ -158,12 +175,38 @@ mod tests {
         }
         for expression in [
             "hex(a) AS sha256",
+            "a AS regexp, regexp || 'b', md5.regexp, CAST(a AS UUID(16))",
             "'sha256(a)', 'e', '', '1.2.3'",
             "django_date_extract('year', a)",
             "0.0, 0.1, 0.01, 35.5, 3.141592653589793, 1e-9, 1e10, 86400.0, 2440587.5, 9e999",
             "9007199254740993, 0x1e, md5.a",
         ] {
             assert!(!is_refused(expression), "{expression}");
+        }
+    }
+
+    #[test]
+    fn table_is_refused_for_a_call_and_not_for_a_column_or_type_of_that_name() {
+        for (columns, is_refused) in [
+            (
+                "regexp TEXT CHECK (regexp != ''), id UUID(16), b MD5 (32) NOT NULL",
+                false,
+            ),
+            ("a, b REGEXP, UNIQUE (a)", false),
+            ("regexp CHECK (regexp REGEXP 'a')", true),
+            ("id UUID(16) DEFAULT (uuid())", true),
+            ("a, b AS (md5(a))", true),
+        ] {
+            let connection = Connection::open_in_memory().unwrap();
+            pagefill_functions::register_functions(&connection).unwrap();
+            connection
+                .execute_batch(&format!("CREATE TABLE t({columns})"))
+                .unwrap();
+            assert_eq!(
+                check_semantics(&connection).is_err(),
+                is_refused,
+                "{columns}"
+            );
         }
     }
 }

@@ -19,7 +19,10 @@ use pagefill_sql::is_thread_stopped;
 use rusqlite::{Connection, ErrorCode, types::ValueRef};
 use serde::{Deserialize, Serialize};
 
-use super::{extensions::list_writes, join_scopes::has_name_in_join};
+use super::{
+    extensions::list_writes,
+    join_scopes::{has_name_in_join, has_only_table_qualifiers},
+};
 use crate::sql::{query_texts, quote_identifier};
 
 /// With this argument, the running binary must enable view rowids and call `explain_standard_input`.
@@ -185,12 +188,24 @@ fn list_statements(connection: &Connection) -> Result<Vec<(SchemaObject, String)
         );
         query_texts(connection, &sql, [object_type])
     };
+    // The bytecode of a parenthesized join differs even if no name means a view's rowid.
+    let sql = "SELECT lower(name) FROM pragma_table_list WHERE type IN ('table', 'virtual')";
+    let tables = query_texts(connection, sql, [])?;
+    let is_unambiguous = |object: &SchemaObject| {
+        (object.definitions.iter()).all(|sql| has_only_table_qualifiers(sql, &ROWID_NAMES, &tables))
+    };
     let mut statements = Vec::new();
     for view in list_tables("view")? {
-        let sql = format!("SELECT * FROM {}", quote_identifier(&view));
-        statements.push((read_object(format!("view {view}"), "view", &view)?, sql));
+        let object = read_object(format!("view {view}"), "view", &view)?;
+        if !is_unambiguous(&object) {
+            statements.push((object, format!("SELECT * FROM {}", quote_identifier(&view))));
+        }
     }
     for table in list_tables("trigger")? {
+        let mut object = read_object(format!("a trigger of {table}"), "trigger", &table)?;
+        if is_unambiguous(&object) {
+            continue;
+        }
         // This fires `UPDATE OF rowid`.
         let sql = "SELECT format('UPDATE \"%w\" SET %s', ?1, group_concat(column1 || ' = 0'))
             FROM (VALUES ('rowid'), ('oid'), ('_rowid_')), pragma_table_list(?1)
@@ -198,7 +213,6 @@ fn list_statements(connection: &Connection) -> Result<Vec<(SchemaObject, String)
                 AND column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1))
             HAVING count(*) > 0";
         let rowid_update = query_texts(connection, sql, [&table])?;
-        let mut object = read_object(format!("a trigger of {table}"), "trigger", &table)?;
         let writes = list_writes(connection, &table).into_iter();
         statements.extend(writes.map(|sql| (object.clone(), sql)));
         // Those writes fire all other triggers.

@@ -14,9 +14,9 @@ use crate::cursor::SpoolWriter;
 use crate::executor::{RowCounts, catch_allocation_failure};
 use crate::table::quote_name;
 
-/// Returns a row if the table has the definition that FTS3 gives its own.
+/// Returns a row if the table has the definition that FTS3 gives its own. A rename changes the quotes.
 const STAT_TABLE_SQL: &str = "SELECT 1 FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE
-    AND sql GLOB 'CREATE TABLE ''*''(id INTEGER PRIMARY KEY, value BLOB)'";
+    AND sql GLOB 'CREATE TABLE [''\"]*[''\"](id INTEGER PRIMARY KEY, value BLOB)'";
 
 /// Sorting the entries of a larger index by document would take minutes.
 const MAX_SORTED_INDEX_BYTES: i64 = 64 << 20;
@@ -35,6 +35,50 @@ pub(super) struct VirtualTable<'a> {
     pub shadow_tables: Vec<String>,
 }
 
+/// Returns the lowercase names of the tables in which the virtual table `name` keeps its data.
+fn list_shadow_tables(
+    connection: &Connection,
+    name: &str,
+    declaration: &Declaration<'_>,
+) -> rusqlite::Result<Vec<String>> {
+    let mut shadow_tables = Vec::new();
+    for suffix in declaration.list_shadow_suffixes() {
+        let shadow_table = format!("{name}_{suffix}").to_ascii_lowercase();
+        let exists = match (declaration.module, suffix) {
+            // FTS3 creates this one on demand, so an application may have taken its name.
+            (Module::Fts3, "stat") => connection
+                .prepare(STAT_TABLE_SQL)?
+                .exists([&shadow_table])?,
+            _ => connection.table_exists(Some("main"), shadow_table.as_str())?,
+        };
+        if exists {
+            shadow_tables.push(shadow_table);
+        }
+    }
+    Ok(shadow_tables)
+}
+
+/// Returns the ordinary tables that SQLite takes for shadow tables by their names, and so protects from writes.
+pub fn list_false_shadow_tables(connection: &Connection) -> rusqlite::Result<Vec<String>> {
+    let mut statement = connection.prepare(
+        "SELECT shadow.name, virtual_table.name, virtual_table.sql
+         FROM pragma_table_list AS shadow JOIN main.sqlite_schema AS virtual_table
+         ON virtual_table.name || '_' = rtrim(lower(shadow.name), 'abcdefghijklmnopqrstuvwxyz') COLLATE NOCASE
+         WHERE shadow.schema = 'main' AND shadow.type = 'shadow' AND virtual_table.type = 'table'",
+    )?;
+    let mut false_tables = Vec::new();
+    for row in statement.query_map([], |row| <(String, String, String)>::try_from(row))? {
+        let (table, name, sql) = row?;
+        if let Some(declaration) = Declaration::parse(&sql)
+            && !list_shadow_tables(connection, &name, &declaration)?
+                .contains(&table.to_ascii_lowercase())
+        {
+            false_tables.push(table);
+        }
+    }
+    Ok(false_tables)
+}
+
 impl<'a> VirtualTable<'a> {
     /// Returns `None` if only a copy of the table's shadow tables can reproduce it.
     pub fn open(
@@ -50,20 +94,7 @@ impl<'a> VirtualTable<'a> {
         let columns: Vec<String> = statement
             .query_map([name], |row| row.get(0))?
             .collect::<Result<_, _>>()?;
-        let mut shadow_tables = Vec::new();
-        for suffix in declaration.list_shadow_suffixes() {
-            let shadow_table = format!("{name}_{suffix}").to_ascii_lowercase();
-            let exists = match (declaration.module, suffix) {
-                // FTS3 creates this one on demand, so an application may have taken its name.
-                (Module::Fts3, "stat") => connection
-                    .prepare(STAT_TABLE_SQL)?
-                    .exists([&shadow_table])?,
-                _ => connection.table_exists(Some("main"), shadow_table.as_str())?,
-            };
-            if exists {
-                shadow_tables.push(shadow_table);
-            }
-        }
+        let shadow_tables = list_shadow_tables(connection, name, &declaration)?;
         // FTS3 refuses a value for `rowid` if a column has that name, and FTS5 refuses such a column.
         let rowid_name = match declaration.module {
             Module::Fts3 | Module::Fts4 => Some("docid"),

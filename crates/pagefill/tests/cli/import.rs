@@ -495,6 +495,11 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
         ),
         ("CREATE VIEW w AS SELECT rowid FROM t JOIN v USING (a)", Some("view w")),
         ("CREATE VIEW w AS SELECT a AS oid FROM v WHERE oid = 1", Some("view w")),
+        ("CREATE VIEW w AS SELECT t.rowid FROM t LEFT JOIN (v JOIN v AS x USING (a)) USING (a)", None),
+        ("CREATE VIEW w AS SELECT i.oid FROM (v JOIN v AS x) JOIN t AS i", None),
+        ("CREATE VIEW w AS SELECT t.rowid FROM v AS t JOIN (v JOIN v AS x)", Some("view w")),
+        ("CREATE VIEW w AS SELECT t.rowid FROM v JOIN (t JOIN v AS x)", Some("view w")),
+        ("CREATE VIEW w AS WITH t AS (SELECT 1) SELECT (SELECT i.rowid FROM v AS i) FROM t AS i", Some("view w")),
         ("CREATE VIEW w AS SELECT a FROM v UNION SELECT a AS oid FROM t ORDER BY oid", None),
         (
             "CREATE TABLE u (a, oid AS (a + 1));
@@ -538,6 +543,27 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
             Some(object) => expect_failure(command, &format!("what uses it:\n  {object}: ")).await,
             None => _ = expect_success(command).await,
         }
+    }
+}
+
+#[tokio::test]
+async fn ordinary_table_with_the_name_of_a_shadow_table_is_refused() {
+    let fixture = Fixture::new().await;
+    let cases = [
+        ("page_content", "fts5(body, content = page_content)"),
+        ("Page_Docsize", "fts5(body, columnsize = 0)"),
+        ("page_stat", "fts3(body)"),
+    ];
+    for (table, module) in cases {
+        let connection = Connection::open(fixture.get_path(table)).unwrap();
+        let sql = format!("CREATE TABLE {table} (body); CREATE VIRTUAL TABLE page USING {module}");
+        connection.execute_batch(&sql).unwrap();
+        let command = fixture.build_store_command("import", &["acme", table]);
+        expect_failure(
+            command,
+            &format!("rename the other with ALTER TABLE:\n  table {table}"),
+        )
+        .await;
     }
 }
 
