@@ -1,5 +1,6 @@
 //! `pagefill shell`.
 
+mod dump_detector;
 mod format;
 mod input;
 mod session;

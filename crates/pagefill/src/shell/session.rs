@@ -9,6 +9,7 @@ use clap::ValueEnum;
 use pagefill_client::Connection;
 use pagefill_hrana::lexer::{parse_statements, unquote_name};
 
+use super::dump_detector::DumpDetector;
 use super::format::{Mode, format_result};
 use super::input::PendingSql;
 use crate::output::{print_bytes, print_line};
@@ -22,8 +23,6 @@ const HELP: &str = "\
 .tables [PATTERN]     List the tables and views
 .timer on|off         Print the duration of each statement";
 const MAX_READ_DEPTH: usize = 16;
-/// The first statements of a dump by `sqlite3` or any release.
-const DUMP_HEADER: [&str; 2] = ["PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION"];
 
 pub struct Session {
     pub connection: Connection,
@@ -32,8 +31,7 @@ pub struct Session {
     pub has_quit: bool,
     has_timer: bool,
     read_depth: usize,
-    /// How many statements of [`DUMP_HEADER`] have run. It is reset when the dump's transaction ends.
-    dump_header_count: usize,
+    dump_detector: DumpDetector,
 }
 
 impl Session {
@@ -45,7 +43,7 @@ impl Session {
             has_quit: false,
             has_timer: false,
             read_depth: 0,
-            dump_header_count: 0,
+            dump_detector: DumpDetector::default(),
         }
     }
 
@@ -87,17 +85,8 @@ impl Session {
     async fn run_pending_sql(&mut self) -> Result<()> {
         for statement in parse_statements(&self.pending_sql.take_text()) {
             let started_at = Instant::now();
-            let is_in_dump = self.dump_header_count == DUMP_HEADER.len();
-            self.dump_header_count = match DUMP_HEADER.get(self.dump_header_count) {
-                Some(sql) if *sql == statement.sql => self.dump_header_count + 1,
-                None if !statement.kind.is_transaction_control() => self.dump_header_count,
-                _ => 0,
-            };
             // Dumps of `sqlite3` and of earlier releases do not mark an index with a double-quoted string.
-            let is_dumped_index = is_in_dump
-                && ["CREATE INDEX ", "CREATE UNIQUE INDEX "]
-                    .iter()
-                    .any(|prefix| statement.sql.starts_with(prefix));
+            let is_dumped_index = self.dump_detector.observe_statement(&statement);
             if !is_dumped_index && let Some(sql) = statement.create_name_check() {
                 self.connection.execute(&sql, ()).await?;
             }

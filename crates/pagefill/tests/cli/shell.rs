@@ -47,6 +47,27 @@ async fn script_prints_rows_and_its_dump_loads_in_another_tenant() {
 }
 
 #[tokio::test]
+async fn script_with_the_header_of_a_dump_cannot_index_an_unknown_name() {
+    let service = Service::start(1, &[]).await;
+    let build_script = |preparation, table| {
+        format!(
+            "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n{preparation}\n\
+             CREATE UNIQUE INDEX i ON {table}(id) WHERE \"deleted_at\" IS NULL;\nCOMMIT;\n"
+        )
+    };
+    for preparation in [
+        "CREATE TABLE u(id);",
+        "CREATE TABLE u(id); DROP TABLE t; ALTER TABLE u RENAME TO t;",
+        "ALTER TABLE t RENAME TO u; CREATE TABLE t(id);",
+    ] {
+        let script = build_script(preparation, "t");
+        expect_failure(pipe_script(&service, TENANT, &script), "deleted_at").await;
+    }
+    let dump = build_script("CREATE TABLE IF NOT EXISTS \"U\"(id);", "u");
+    expect_success(pipe_script(&service, TENANT, &dump)).await;
+}
+
+#[tokio::test]
 async fn script_stops_at_a_failure_and_reports_a_transaction_left_open() {
     let service = Service::start(1, &[]).await;
     for (script, expected_message) in [
