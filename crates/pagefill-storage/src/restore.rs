@@ -78,7 +78,7 @@ pub async fn restore_database(
         let file = VerifiedFile::new(output.as_file().try_clone().map_err(&to_error)?);
         let mut image = Image::new(file.into(), path, plan.base.page_size);
         image.starts_writeback = true;
-        let report = write_image(plan, image, progress).await?;
+        let report = write_image(plan, image, progress, |_| Ok(())).await?;
         output.as_file().sync_all().map_err(&to_error)?;
         output
             .persist_noclobber(path)
@@ -91,17 +91,23 @@ pub async fn restore_database(
     .await
 }
 
+/// Calls `reserve_bytes` with each size of the database, before it writes that state.
 async fn write_image(
     mut plan: RestorePlan,
     mut image: Image,
     progress: Progress<'_>,
+    mut reserve_bytes: impl FnMut(u64) -> Result<(), StorageError>,
 ) -> Result<BackupReport, StorageError> {
+    let mut reserve_state =
+        |stack: &LayerStack| reserve_bytes(stack.page_size.to_byte_count(stack.get_page_count()));
+    reserve_state(&plan.base)?;
     // Only stored pages count, so that a damaged manifest cannot fill the disk.
     let stored_count: u64 = plan.base.layers.iter().map(|layer| layer.pages.len()).sum();
     let allocation =
         image.allocate(stored_count.clamp(1, plan.base.get_page_count().max(1).into()) as u32);
     tokio::try_join!(biased; allocation, image.apply(&plan.base, Priority::Bulk, progress))?;
     while let Some(batch) = plan.read_batch().await? {
+        reserve_state(&batch)?;
         image.apply(&batch, Priority::Bulk, &|_, _| {}).await?;
     }
     image.check_completeness()?;
@@ -126,15 +132,19 @@ pub async fn restore_temporary_database(
     retry_collected(|| async move {
         let log = Log::open_settled(bucket.clone(), Priority::Commit).await?;
         let history = History::read_from_floor(&log, target, Some(owner_link)).await?;
-        let latest_page_count = history.stack.get_page_count();
+        let (timeline, page_size) = (&history.timeline, history.timeline.page_size);
+        // Only the last state's size is known in advance, and refusing it then saves a download.
+        let known_page_count = match target.includes(timeline.txid, timeline.timestamp_ms) {
+            true => history.stack.get_page_count(),
+            false => 0,
+        };
         let plan = RestorePlan::new(history, target).await?;
-        let page_size = plan.base.page_size;
-        let estimated_page_count = plan.base.get_page_count().max(latest_page_count);
         let mut space = TemporarySpace::for_transfer(bucket.tenant.as_str().into());
-        (space.extend_to(page_size.to_byte_count(estimated_page_count))).map_err(to_error)?;
+        (space.extend_to(page_size.to_byte_count(known_page_count))).map_err(to_error)?;
         let file = Arc::new(VerifiedFile::new(create_unlinked_file(directory).await?));
         let image = Image::new(file.clone(), directory, page_size);
-        let report = write_image(plan, image, &|_, _| {}).await?;
+        let reserve_bytes = |byte_count| space.extend_to(byte_count).map_err(to_error);
+        let report = write_image(plan, image, &|_, _| {}, reserve_bytes).await?;
         space.extend_to(file.get_length()).map_err(to_error)?;
         Ok((file, space, report))
     })
