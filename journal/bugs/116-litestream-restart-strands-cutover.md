@@ -13,3 +13,5 @@
   creates the WAL again, and the case's import then ended.
 - **Considered for `--close`:** waiting for the upload. The follower's claim (bug 23) proves it, but `cutover` would
   need the store in every use. Keeping the WAL needs a connection that outlives `cutover`. Neither was built.
+  Such a connection would be a hidden background process, and would not outlive a reboot, which is the likeliest trigger.
+  The follower cannot end by itself: its replica is the same as before any cutover.

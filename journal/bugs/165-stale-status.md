@@ -28,12 +28,16 @@
 
 The table's fixes of the list each predicted one more case, and the next section has those that were left. All came from deriving `closed` and `unconfirmed` from cached routes, probes and log reads. Those are deleted, with the relayed lists: 309 lines became 55. The list makes one round of calls, and shows every tenant without a confirmed report as `no_owner_reported`, with a null `durability`, which had been a false `bucket`. `tests/cluster/tenant_list.rs` replaces the table's tests of the list, and the four cases of false `closed` and `unconfirmed` states are gone.
 
-The cost is that the list no longer tells a closed tenant from an unavailable one; the tenant's own status does. Omitting the unknown fields was rejected, since scripts, ours included, read their documented zeros. A status that does not settle a deletion is as documented: only a SQL read does.
+The cost is that the list no longer tells a closed tenant from an unavailable one; the tenant's own status does. Omitting the unknown fields was rejected, since scripts, ours included, read their documented zeros.
+
+## A sweep during a deletion's seal
+
+A sweep withdraws its request if the log has no deletion yet. If a stopped owner's seal was in transit then, a status showed the tenant, and the deletion landed later. A deletion now also writes `T/deletion-EPOCH`, which only its tombstone removes, and a status settles the tenant if either object exists. That costs a deletion one concurrent PUT, and such a status one concurrent GET. The test is `status_settles_a_dead_owners_deletion_after_a_sweep`.
 
 ## What remained before that
 
 - The list shows a tenant as `closed` if the listing server has no route for it, and its owner is cut off from that server and its relays, or lost with its `replicated` group. Only the log names such an owner. Reading every closed tenant's log takes dozens of requests each, at every poll of the status page. Marking all closed tenants whenever any server is silent would hide the affected ones among them. I rejected both by reading.
-- A sweep, which runs about every 10 minutes, withdraws its request if the log has no deletion yet. If that happens while a stopped owner's seal is in transit, a status of a `bucket` tenant does not settle it. Sealing after every stopped owner would, but the status page would then open every tenant that it shows after a crash of the cluster.
+- Sealing after every stopped owner would settle each deletion without a marker, but the status page would then open every tenant that it shows after a crash of the cluster.
 
 By reading, a closed tenant can still be `unconfirmed` in two cases, which have no test: if the list cannot read its log in time, and for 30 s after a list found it without a successor, if this server has not learned of its recovery since.
 

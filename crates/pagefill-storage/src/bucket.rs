@@ -7,7 +7,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use pagefill_format::{
-    BootPack, CpuQuota, FormatError, LayerId, Manifest, Position, StandbyCachePercent,
+    BootPack, CpuQuota, Epoch, FormatError, LayerId, Manifest, Position, StandbyCachePercent,
     StatementTimeout, TenantLifecycle, TenantName, compute_checksum, envelope::Envelope,
 };
 use pagefill_store::{ListEntry, Priority, ReadOutcome, Store, Version};
@@ -116,6 +116,33 @@ impl TenantBucket {
                 Priority::Commit,
             )
             .await?)
+    }
+
+    pub(crate) fn format_deletion_intent_key(&self, first_epoch: Epoch) -> String {
+        self.format_key(format_args!("deletion-{first_epoch}"))
+    }
+
+    /// Precedes the seal that deletes the tenant with `first_epoch`. A sweep may withdraw its request
+    /// while that seal is in flight, but only the tombstone removes the intent.
+    pub async fn announce_deletion(&self, first_epoch: Epoch) -> Result<(), StorageError> {
+        let key = self.format_deletion_intent_key(first_epoch);
+        let write_intent = async {
+            Ok(self
+                .store
+                .put(&key, Default::default(), Priority::Commit)
+                .await?)
+        };
+        tokio::try_join!(biased; self.request_sweep(), write_intent).map(drop)
+    }
+
+    /// Returns whether a deletion of the tenant with `first_epoch` may have begun.
+    pub async fn may_have_deletion(&self, first_epoch: Epoch) -> Result<bool, StorageError> {
+        let key = self.format_deletion_intent_key(first_epoch);
+        let read_intent = async { Ok(self.store.get(&key, Priority::Commit).await?) };
+        // An owner of `0059abb1` only requests the sweep.
+        let (has_request, intent) =
+            tokio::try_join!(biased; self.has_sweep_request(), read_intent)?;
+        Ok(has_request || intent.is_some())
     }
 
     pub async fn has_sweep_request(&self) -> Result<bool, StorageError> {

@@ -20,6 +20,7 @@ use crate::{
     reachability::Reachability,
     retention::Expiry,
     tokens::compute_revocation_time_ms,
+    undeletion::is_orphaned_undeletion,
 };
 
 /// A creation that is still pending after this long is cancelled. If it is alive, it fails.
@@ -33,6 +34,7 @@ pub(crate) async fn unregister_tenant(
 ) -> Result<(), StorageError> {
     let mut keys = bucket.list_ended_entry_keys(tombstone).await?;
     keys.extend(bucket.list_expired_key_archives().await?.0);
+    keys.push(bucket.format_deletion_intent_key(tombstone.state.first_epoch));
     keys.extend(["boot", CHECKPOINT_NAME].map(|name| bucket.format_key(name)));
     Ok(bucket.store.delete(&keys, Priority::Commit).await?)
 }
@@ -67,10 +69,9 @@ pub(crate) async fn withdraw_sweep_request(
     }
 }
 
-/// Moves the active tenant, whose log ends in the state `end`, to `deleted_tenants`.
+/// Moves the active tenant, whose log ends in the state `end`, to `deleted_tenants`. The settings for
+/// which that has no field stay in the manifest, until the name's next activation replaces them.
 fn retain_deleted_tenant(manifest: &mut Manifest, end: &LogState, store: &Store) {
-    (manifest.standby_cache_percent, manifest.cpu_quota) = (None, None);
-    manifest.statement_timeout = None;
     let deleted = DeletedTenant {
         deleted_at_ms: store.get_time_bounds().latest_ms,
         tokens_valid_from_ms: manifest.tokens_valid_from_ms,
@@ -113,6 +114,14 @@ pub(crate) async fn write_tombstone(
         apply_deletion(manifest, state, &bucket.store);
         Ok(())
     };
+    store_tombstone(bucket, clear_manifest).await
+}
+
+/// `clear_manifest` makes a tombstone, or fails with `Superseded` if there is nothing to do.
+pub(crate) async fn store_tombstone(
+    bucket: &TenantBucket,
+    clear_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
     match bucket.update_manifest(clear_manifest).await {
         Ok(tombstone) => {
             let unregister = unregister_tenant(bucket, &tombstone);
@@ -178,7 +187,10 @@ pub async fn sweep_deleted_tenant(bucket: &TenantBucket) -> Result<bool, Storage
         (bucket.store.get_time_bounds().earliest_ms).saturating_sub(manifest.state.timestamp_ms);
     match manifest.lifecycle {
         TenantLifecycle::Deleted => unregister_tenant(bucket, &manifest).await?,
-        TenantLifecycle::Pending if Duration::from_millis(age_ms) > CREATION_TIMEOUT => {
+        TenantLifecycle::Pending
+            if Duration::from_millis(age_ms) > CREATION_TIMEOUT
+                || is_orphaned_undeletion(&manifest) =>
+        {
             return write_tombstone(bucket, &manifest.state)
                 .await
                 .map(|()| false);
@@ -298,6 +310,9 @@ pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, Stora
     bucket.request_sweep().await?;
     // This comes first, because a purged tenant may hold a pin on the layers of its own name.
     let purged = bucket.update_manifest(drop_deleted).await?;
+    if is_orphaned_undeletion(&purged) {
+        write_tombstone(bucket, &purged.state).await?;
+    }
     cancel_pending_forks(bucket, &purged).await?;
     let inventory = Inventory::take(bucket, find_released_pins(bucket, &purged.pins).await).await?;
     Ok(Purge {

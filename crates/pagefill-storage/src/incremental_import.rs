@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupReport, Layer, LayerStack, Progress, StorageError, TenantBucket,
+    BackupReport, InitialSettings, Layer, LayerStack, Progress, StorageError, TenantBucket,
     activation_fence::{UNANNOUNCED_TXID, announce_activation},
     creation::{activate_tenant, reserve_name},
     finish_deletion,
@@ -352,7 +352,7 @@ impl IncrementalImport {
         let bucket = &self.bucket;
         let (first_epoch, nonce) = self.get_reservation();
         let check_nonce = |manifest: &mut Manifest| match manifest.state.epoch_nonce == nonce {
-            true => Ok(()),
+            true => InitialSettings::default().apply_to_manifest(manifest),
             false => Err(bucket.report_superseded()),
         };
         let result = activate_tenant(bucket, first_epoch, stack, check_nonce).await;

@@ -39,6 +39,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use self::lost_records::LogListing;
+pub(crate) use self::lost_records::parse_proof_position;
 pub use self::{
     head::{IdempotencyLookup, LogHead},
     known_end::KnownEnd,
@@ -543,7 +544,7 @@ impl Log {
     async fn store_clock_lead(&self, priority: Priority) -> Result<(), StorageError> {
         let store = &self.bucket.store;
         if let Some(lead) = ClockLead::measure(store)
-            && Some(lead) != *self.stored_clock_lead.lock()
+            && !(self.stored_clock_lead.lock()).is_some_and(|stored| stored.covers(lead))
         {
             Box::pin(lead.store(store, priority)).await?;
             *self.stored_clock_lead.lock() = Some(lead);

@@ -110,7 +110,8 @@ impl OwnerOperations {
         let prepare = async {
             let cause = Some(CancellationCause::DeletionOrRestore);
             let quiescence = self.handovers.quiesce(&owner, &replica, cause).await?;
-            bucket.request_sweep().await?;
+            let first_epoch = replica.log.lock_head().state.first_epoch;
+            bucket.announce_deletion(first_epoch).await?;
             Ok::<_, RequestError>(quiescence)
         };
         let _quiescence = match prepare.await {

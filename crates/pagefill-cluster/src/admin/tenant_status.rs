@@ -42,7 +42,8 @@ async fn may_have_final_seal(log: &Log) -> Result<bool, StorageError> {
     let epoch = log.get_position().epoch;
     let has_staged_restore = (log.lock_head().manifest.pending_restore.as_ref())
         .is_some_and(|pending| pending.epoch == epoch);
-    Ok(has_staged_restore || log.bucket.has_sweep_request().await?)
+    let first_epoch = log.lock_head().state.first_epoch;
+    Ok(has_staged_restore || log.bucket.may_have_deletion(first_epoch).await?)
 }
 
 /// Reports the status of tenants.

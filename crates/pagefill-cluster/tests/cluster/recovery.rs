@@ -314,6 +314,17 @@ async fn outsider_does_not_seal_the_slot_of_a_lost_record() {
     }
 }
 
+impl Cluster {
+    /// Starts the server `index` on a disk that has only its previous `log-ends`.
+    async fn restart_with_log_ends(&mut self, index: usize) {
+        let log_ends = std::fs::read(self.processes[index].data_directory.join("log-ends"));
+        let data_directory = self.directory.path().join("restarted");
+        std::fs::create_dir(&data_directory).unwrap();
+        std::fs::write(data_directory.join("log-ends"), log_ends.unwrap()).unwrap();
+        self.start_server_in(index, data_directory).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_server_seals_the_slot_of_a_last_record_that_the_restarted_owner_has_seen() {
     for router_index in 0..4 {
@@ -322,13 +333,9 @@ async fn no_server_seals_the_slot_of_a_last_record_that_the_restarted_owner_has_
         cluster.insert_rows(owner, 3).await;
         cluster.crash_servers(&[0, 1, 2, 3]);
         // The owner's disk is as it was at the last acknowledgement, and the others are empty.
-        let log_ends = std::fs::read(cluster.processes[owner].data_directory.join("log-ends"));
-        let data_directory = cluster.directory.path().join("restarted");
-        std::fs::create_dir(&data_directory).unwrap();
-        std::fs::write(data_directory.join("log-ends"), log_ends.unwrap()).unwrap();
         let lost_key = cluster.list_keys("/app/log/").await.pop().unwrap();
         cluster.network.bucket.delete(&lost_key).await.unwrap();
-        cluster.start_server_in(owner, data_directory).await;
+        cluster.restart_with_log_ends(owner).await;
         for index in (0..4).filter(|index| *index != owner) {
             cluster.start_server(index, None).await;
         }
@@ -352,8 +359,7 @@ async fn reported_loss_of_a_last_record_outlives_every_disk_until_the_record_ret
     );
     let lost_record = bucket.get(&lost_key).await.unwrap().bytes().await.unwrap();
     bucket.delete(&lost_key).await.unwrap();
-    let data_directory = cluster.processes[owner].data_directory.clone();
-    cluster.start_server_in(owner, data_directory).await;
+    cluster.restart_with_log_ends(owner).await;
     sleep(SETTLING_TIME).await;
     cluster.count_rows(owner).await.unwrap_err();
 
@@ -369,6 +375,55 @@ async fn reported_loss_of_a_last_record_outlives_every_disk_until_the_record_ret
     sleep(SETTLING_TIME).await;
     cluster.insert_rows(0, 1).await;
     assert_eq!(cluster.count_rows(0).await.unwrap(), row_count + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_a_lost_record_is_deleted_and_undeleted_only_with_that_record() {
+    for (has_owner, is_purged) in [(false, false), (false, true), (true, false)] {
+        let mut cluster = Cluster::start(3, Durability::Bucket).await;
+        let [owner, ..] = cluster.get_group(0).await;
+        for _ in 0..3 {
+            cluster.insert_rows(owner, 1).await;
+        }
+        let row_count = cluster.count_rows(owner).await.unwrap();
+        let (bucket, keys) = (
+            cluster.network.bucket.clone(),
+            cluster.list_keys("/app/log/").await,
+        );
+        let lost_key = &keys[keys.len() - 2];
+        let lost_record = bucket.get(lost_key).await.unwrap().bytes().await.unwrap();
+        bucket.delete(lost_key).await.unwrap();
+        if !has_owner {
+            cluster.crash_servers(&[0, 1, 2]);
+            for index in 0..3 {
+                cluster.start_server(index, None).await;
+            }
+            sleep(SETTLING_TIME).await;
+        }
+        let (commands, tenant) = (&cluster.get_node(0).tenants, &cluster.tenant);
+        commands.delete_tenant(tenant).await.unwrap();
+        for index in 0..3 {
+            let error = cluster.count_rows(index).await.unwrap_err();
+            assert!(error.message.contains("does not exist"), "{error}");
+        }
+        sleep(SETTLING_TIME).await;
+        let error = commands.undelete_tenant(tenant, None).await.unwrap_err();
+        assert!(error.message.contains(lost_key.as_ref()), "{error}");
+        if is_purged {
+            commands.purge_tenant(tenant).await.unwrap();
+            assert_eq!(cluster.list_keys(keys[keys.len() - 1].as_ref()).await, []);
+            commands.create_tenant(tenant).await.unwrap();
+            cluster
+                .execute(0, "CREATE TABLE item(value)")
+                .await
+                .unwrap();
+            assert_eq!(cluster.count_rows(0).await.unwrap(), 0);
+        } else {
+            bucket.put(lost_key, lost_record.into()).await.unwrap();
+            commands.undelete_tenant(tenant, None).await.unwrap();
+            assert_eq!(cluster.count_rows(0).await.unwrap(), row_count);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

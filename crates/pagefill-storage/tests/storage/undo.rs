@@ -1,13 +1,18 @@
 //! Restores in place, undeletion, purges and the listing of restore points.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
 use pagefill_format::{LogRecord, Seal, Successor, Txid, envelope::Envelope};
 use pagefill_storage::{
     CompactionGoal,
     RestoreTarget::{self, Latest},
-    StorageError, list_restore_points, purge_deleted_tenants,
+    StorageError, TenantBucket, list_restore_points, purge_deleted_tenants, undelete_tenant,
 };
+use pagefill_store::{Store, Tuning};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -37,6 +42,67 @@ async fn restore_in_place_can_be_undone_and_keeps_every_state() {
     owner.collect_garbage().await;
     assert_eq!(owner.list_keys("layers/").await.len(), 1);
     owner.check_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_the_uploads_of_an_abandoned_undeletion() {
+    let backend = Arc::new(InMemory::new());
+    let store = Store::from_object_store(backend.clone(), Tuning::default());
+    let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), DAY).await;
+    owner.commit_small_writes(3).await;
+    owner.delete().await;
+    let config = ThrottleConfig {
+        wait_put_per_call: Duration::from_millis(100),
+        ..ThrottleConfig::default()
+    };
+    let slow_store = Store::from_object_store(
+        Arc::new(ThrottledStore::new(backend, config)),
+        Tuning::default(),
+    );
+    let slow_bucket = TenantBucket::new(&slow_store, &owner.log.bucket.tenant);
+    let wait_for_boot_pack = async {
+        while owner.list_keys("boot").await.is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = undelete_tenant(&slow_bucket, None) => panic!("the undeletion ended: {result:?}"),
+        () = wait_for_boot_pack => {}
+    }
+    purge_deleted_tenants(&owner.log.bucket).await.unwrap();
+    assert_eq!(
+        [
+            owner.list_keys("layers/").await,
+            owner.list_keys("boot").await
+        ]
+        .concat(),
+        [""; 0]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn cpu_quota_returns_with_an_undeletion_and_passes_to_no_other_tenant() {
+    let first = Owner::create(DAY).await;
+    let (bucket, quota) = (&first.log.bucket.clone(), Some("0.5".parse().unwrap()));
+    let read_quota = async || {
+        bucket
+            .read_existing_manifest(PRIORITY)
+            .await
+            .unwrap()
+            .cpu_quota
+    };
+    bucket.set_cpu_quota(quota).await.unwrap();
+    first.delete().await;
+    let first = first.undelete().await.unwrap();
+    assert_eq!(read_quota().await, quota);
+
+    first.delete().await;
+    let second = Owner::import(&first.store, "app", Pages::generate(512, 300), DAY).await;
+    assert_eq!(read_quota().await, None);
+    bucket.set_cpu_quota(quota).await.unwrap();
+    second.delete().await;
+    first.undelete().await.unwrap();
+    assert_eq!(read_quota().await, None);
 }
 
 #[tokio::test(start_paused = true)]
