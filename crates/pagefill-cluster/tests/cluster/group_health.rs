@@ -516,17 +516,13 @@ async fn status_settles_a_dead_owners_deletion() {
 #[tokio::test(start_paused = true)]
 async fn status_settles_a_dead_owners_deletion_after_a_sweep() {
     let mut cluster = Cluster::start(1, Durability::Bucket).await;
-    cluster.abandon_deletion(0, Duration::from_secs(14)).await;
-    cluster.kill_servers(&[0]);
+    cluster.abandon_deletion(0, Duration::from_secs(4)).await;
     let bucket = cluster.open_log().await.bucket;
     pagefill_storage::sweep_deleted_tenant(&bucket)
         .await
         .unwrap();
     assert!(!bucket.has_sweep_request().await.unwrap());
-    cluster.start_server(0, None).await;
-    let txid = cluster.get_status(0).await.txid;
-    sleep(Duration::from_secs(20)).await;
-    assert_eq!(cluster.get_status(0).await.txid, txid);
+    cluster.assert_stable_status_after_restart().await;
 }
 
 #[tokio::test(start_paused = true)]
