@@ -1,9 +1,11 @@
 //! Creates a tenant that shares the layers of another.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
-use pagefill_format::{Epoch, ForkPin, LayerDescriptor, LayerId, Manifest, TenantName};
+use pagefill_format::{
+    Epoch, ForkPin, LayerDescriptor, LayerId, LogState, Manifest, TenantLifecycle, TenantName,
+};
 use pagefill_store::{Priority, Store};
 use parking_lot::Mutex;
 
@@ -37,6 +39,50 @@ pub(crate) fn group_pins<'a>(
         }
     }
     pins
+}
+
+/// Pins the floor of `source` for `fork` in the compare-and-swap that reads it, so that no compaction
+/// can release its layers first. Returns a history that ends there, unless `is_usable` refuses it.
+async fn pin_floor(
+    source: &TenantBucket,
+    (fork, fork_epoch): (&TenantName, Epoch),
+    is_usable: impl Fn(&LogState) -> bool,
+) -> Result<History, StorageError> {
+    let add_pin = |manifest: &mut Manifest| {
+        if manifest.lifecycle != TenantLifecycle::Active || !is_usable(&manifest.state) {
+            return Err(source.report_superseded());
+        }
+        let own_layers = manifest
+            .layers
+            .iter()
+            .filter(|layer| layer.origin.is_none());
+        let pin = ForkPin {
+            fork: fork.clone(),
+            fork_epoch,
+            layer_ids: own_layers.map(|layer| layer.id).collect(),
+        };
+        if !manifest.pins.contains(&pin) {
+            manifest.pins.push(pin);
+        }
+        Ok(())
+    };
+    let manifest = source.update_manifest(add_pin).await?;
+    let (page_size, priority) = (manifest.page_size, Priority::Commit);
+    let stack = LayerStack::load(
+        source,
+        page_size,
+        &manifest.layers,
+        &[],
+        &manifest.trailers,
+        priority,
+    );
+    Ok(History {
+        bucket: source.clone(),
+        timeline: manifest.get_timeline(&manifest.state),
+        epoch_ends: Arc::default(),
+        stack: stack.await?.into(),
+        may_have_unshipped_tail: false,
+    })
 }
 
 /// Does all that precedes the activation of the fork in `bucket`, and returns its layers.
@@ -118,36 +164,35 @@ pub async fn fork_tenant_with_settings(
     let initial_txid = history.as_ref().ok().map(|history| history.timeline.txid);
     let initial_history = &Mutex::new(Some(history));
     let durability = &Mutex::new(initial_state.durability);
-    let reread_history = |target| async move {
+    let reread_history = || async move {
         let log = open_source().await?;
         let history = History::read_from_floor(&log, target, owner_link).await?;
-        let state = &log.lock_head().state;
-        *durability.lock() = state.durability;
-        Ok::<_, StorageError>((state.first_epoch, history))
+        *durability.lock() = log.lock_head().state.durability;
+        Ok::<_, StorageError>(history)
     };
     let run_attempt = || async move {
         let unused_history = initial_history.lock().take();
         let history = match unused_history {
             Some(history) => history?,
-            None => reread_history(target).await?.1,
+            None => reread_history().await?,
         };
         let is_head = matches!(target, RestoreTarget::Latest | RestoreTarget::Shipped);
         let error = match prepare_fork(bucket, fork_epoch, history, target, pin_batches).await {
             Err(error) if is_head && error.is_object_missing() => error,
             result => return result,
         };
-        // Each compaction of a busy source releases a layer of its head. Once the floor has passed the
-        // initial head, that is reached from a stored restore point, whose layers stay for the retention.
-        let Some(target) = initial_txid.map(RestoreTarget::Txid) else {
-            return Err(error);
+        // Each compaction of a busy source releases a layer of its head. A floor that has passed the
+        // initial head has every commit that was acknowledged before the call, and needs no log.
+        let is_usable = |floor: &LogState| {
+            floor.first_epoch == initial_state.first_epoch
+                && initial_txid.is_some_and(|txid| floor.txid >= txid)
         };
-        match reread_history(target).await {
-            Ok((first_epoch, history)) if first_epoch == initial_state.first_epoch => {
-                (prepare_fork(bucket, fork_epoch, history, target, pin_batches).await)
-                    .or(Err(error))
-            }
-            _ => Err(error),
-        }
+        let fork_floor = async {
+            let source = TenantBucket::new(store, source);
+            let history = pin_floor(&source, (tenant, fork_epoch), is_usable).await?;
+            prepare_fork(bucket, fork_epoch, history, target, pin_batches).await
+        };
+        fork_floor.await.or(Err(error))
     };
     let stack = match sweep_request {
         Ok(()) => retry_collected(run_attempt).await,

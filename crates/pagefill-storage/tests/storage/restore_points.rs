@@ -323,7 +323,11 @@ async fn history_of_a_tenant_that_writes_rarely_expires_on_time() {
 #[tokio::test(start_paused = true)]
 async fn fork_succeeds_although_compactions_keep_releasing_the_layers_of_the_head() {
     const LATENCY: Duration = Duration::from_millis(100);
-    for target in [RestoreTarget::Latest, RestoreTarget::Shipped] {
+    for (target, retention) in [
+        (RestoreTarget::Latest, DAY),
+        (RestoreTarget::Shipped, DAY),
+        (RestoreTarget::Latest, Duration::ZERO),
+    ] {
         let backend = Arc::new(InMemory::new());
         let store = Store::from_object_store(backend.clone(), Tuning::default());
         let config = ThrottleConfig {
@@ -333,7 +337,7 @@ async fn fork_succeeds_although_compactions_keep_releasing_the_layers_of_the_hea
         };
         let slow_backend = Arc::new(ThrottledStore::new(backend, config));
         let slow_store = Store::from_object_store(slow_backend, Tuning::default());
-        let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), DAY).await;
+        let mut owner = Owner::import(&store, "app", Pages::generate(512, 300), retention).await;
         owner.commit_small_writes(3).await;
         let (initial_txid, is_finished) = (owner.get_txid(), Cell::new(false));
         let fork = async {
@@ -346,6 +350,7 @@ async fn fork_succeeds_although_compactions_keep_releasing_the_layers_of_the_hea
             while !is_finished.get() {
                 owner.compact(CompactionGoal::Tail).await;
                 owner.compact(CompactionGoal::Snapshot).await;
+                tokio::spawn(owner.compactor.find_garbage().await.unwrap().delete());
                 owner.commit_small_writes(1).await;
                 tokio::time::sleep(2 * LATENCY).await;
             }
