@@ -30,8 +30,6 @@ const fn create_plan(peer_count: usize, is_replicated: bool) -> Plan {
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub(crate) clock_rates: Vec<u32>,
-    /// The hosts that run `0fdca77`.
-    pub(crate) earlier_release_hosts: Vec<usize>,
     pub(crate) first_plan: Plan,
     /// How many writes the first owner has committed when the execution begins.
     pub(crate) first_write_count: u8,
@@ -57,7 +55,6 @@ impl Bounds {
         planted_bug: Option<PlantedBug>,
     ) -> Result<(World, Self), Violation> {
         let mut world = World::new(&self.clock_rates, None);
-        world.use_earlier_release(&self.earlier_release_hosts);
         world.acquire_ownership(0, self.first_plan)?;
         (0..self.first_write_count).try_for_each(|_| world.commit_write(0))?;
         let lease_end = Duration::from_millis(SHORT_WAIT_MS);
@@ -83,7 +80,6 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
     ] {
         let base = Bounds {
             clock_rates: vec![1000; 4],
-            earlier_release_hosts: Vec::new(),
             first_plan: plan,
             first_write_count: 1,
             limits: Counts {

@@ -31,8 +31,6 @@ pub enum PlantedBug {
     EarlySuspension,
     /// Rule 4: the wait after a suspension begins when that is sent
     UnstoredSuspension,
-    /// Rule 4: a server of `0fdca77`, which has no token, counts as suspended
-    SuspendedEarlierRelease,
     /// Rule 2: an owner ships an entry that no peer has
     UnannouncedCommit,
     /// Rule 4: a promise does not report the last grant

@@ -8,12 +8,10 @@ use std::{
 };
 
 use pagefill_format::Txid;
-use pagefill_protocol::{
-    Action, Event, Grant, Machine, MemberId, Now, Reply, majority_lease::MajorityLease,
-};
+use pagefill_protocol::{Action, Event, Machine, MemberId, Now, majority_lease::MajorityLease};
 
 use crate::{
-    PlantedBug, Violation, World,
+    Violation, World,
     bucket::{Record, Successor, Write, WriteId, append_entry},
     disk::WriteAheadLog,
     properties::reveal_state,
@@ -37,8 +35,7 @@ pub struct Server {
     pub clock_rate: u32,
     pub wake_at: Option<Duration>,
     pub bucket_lease_end: Duration,
-    /// `None` in a server of `0fdca77`, which votes under its bucket lease alone and suspends nobody.
-    pub majority_lease: Option<MajorityLease<()>>,
+    pub majority_lease: MajorityLease<()>,
     /// How many records of the log it has read, while the tenant is open.
     pub record_count: Option<usize>,
     pub volume: Vec<WriteId>,
@@ -68,7 +65,7 @@ impl Server {
             clock_rate,
             wake_at: None,
             bucket_lease_end: Duration::ZERO,
-            majority_lease: Some(MajorityLease::with_first_token(())),
+            majority_lease: MajorityLease::with_first_token(()),
             record_count: None,
             volume: Vec::new(),
             stored_count: 0,
@@ -138,20 +135,10 @@ impl World {
         let server = Arc::make_mut(&mut self.servers[host_index]);
         let time = server.read_clock(self.time);
         let has_bucket_lease = time < server.bucket_lease_end;
-        if let Event::Reply {
-            reply: Some(Reply::Appended { grant, .. }),
-            ..
-        } = &mut event
-            && *grant == Grant::Unanimous
-            && server.majority_lease.is_none()
-        {
-            *grant = Grant::None;
-        }
         let mut now = Now {
             time,
             has_bucket_lease,
-            has_majority_lease: has_bucket_lease
-                && (server.majority_lease.as_ref()).is_none_or(|lease| lease.is_live(time)),
+            has_majority_lease: has_bucket_lease && server.majority_lease.is_live(time),
             peer_round_trip: Duration::ZERO,
         };
         if let Some(bug) = self.planted_bug {
@@ -185,14 +172,6 @@ impl World {
         host_index: usize,
         action: Action<Write>,
     ) -> Result<(), Violation> {
-        let has_token = |server: &Server| server.majority_lease.is_some();
-        if let Action::Suspend { member } = action
-            && !(has_token(&self.servers[host_index])
-                && (has_token(&self.servers[get_host_index(member)])
-                    || self.planted_bug == Some(PlantedBug::SuspendedEarlierRelease)))
-        {
-            return Ok(());
-        }
         let server = Arc::make_mut(&mut self.servers[host_index]);
         let (id, log) = (
             server.id,

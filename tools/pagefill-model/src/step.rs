@@ -118,14 +118,13 @@ impl World {
         if server.wake_at.is_some_and(|wake_at| wake_at <= time) {
             add(Operation::Tick);
         }
-        let majority_lease = server.majority_lease.as_ref();
-        let listing_due_at = majority_lease.and_then(|lease| lease.get_listing_due_time());
+        let listing_due_at = server.majority_lease.get_listing_due_time();
         if server.bucket_lease_end <= time + BUCKET_LEASE / 2
             || listing_due_at.is_some_and(|due_at| due_at <= time)
         {
             add(Operation::RenewLease);
         }
-        if majority_lease.is_some_and(|lease| lease.get_end() <= time + MAJORITY_LEASE / 2) {
+        if server.majority_lease.get_end() <= time + MAJORITY_LEASE / 2 {
             add(Operation::RenewMajorityLease);
         }
         if (server.record_count).is_some_and(|count| count < self.bucket.count_records()) {

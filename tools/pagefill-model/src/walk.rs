@@ -137,12 +137,8 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         Restart::OldDisk,
     ];
     restarts.retain(|_| rng.bool());
-    let mut earlier_release_hosts = hosts.clone();
-    let is_upgrading = rng.u8(..4) == 0;
-    earlier_release_hosts.retain(|_| is_upgrading && rng.bool());
     Bounds {
         clock_rates: hosts.iter().map(|_| choose(rng, &CLOCK_RATES)).collect(),
-        earlier_release_hosts,
         first_plan: choose(rng, plans),
         first_write_count: rng.u8(..3),
         limits: Counts {

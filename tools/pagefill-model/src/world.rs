@@ -335,9 +335,7 @@ impl World {
         }
         let keeps_id = self.planted_bug == Some(PlantedBug::RestartKeepsVote);
         let id = MemberId(previous.id.0 + u64::from(!keeps_id));
-        let mut server = Server::new(id, previous.clock_rate);
-        (server.majority_lease).take_if(|_| previous.majority_lease.is_none());
-        self.servers[host_index] = server.into();
+        self.servers[host_index] = Server::new(id, previous.clock_rate).into();
         self.tasks
             .retain(|task| task.origin != previous.id || !task.is_local());
     }
@@ -354,7 +352,7 @@ impl World {
         let time = self.servers[host_index].read_clock(self.time);
         let server = self.get_server_mut(host_index);
         server.bucket_lease_end = time + BUCKET_LEASE;
-        (server.majority_lease.iter_mut()).for_each(|lease| lease.record_listing(time));
+        server.majority_lease.record_listing(time);
         Ok(())
     }
 
@@ -362,7 +360,7 @@ impl World {
     fn renew_majority_lease(&mut self, host_index: usize) {
         let server = Arc::make_mut(&mut self.servers[host_index]);
         let time = server.read_clock(self.time);
-        let lease = (server.majority_lease.as_mut()).expect("the server has a token");
+        let lease = &mut server.majority_lease;
         if self.bucket.suspensions.remove(&server.id) {
             lease.record_read(&(), None, time);
             lease.record_token((), time);
@@ -371,13 +369,6 @@ impl World {
             }
         }
         lease.record_read(&(), Some(&()), time);
-    }
-
-    /// Makes the servers of `host_indexes`, which have taken no step, those of `0fdca77`.
-    pub(crate) fn use_earlier_release(&mut self, host_indexes: &[usize]) {
-        for &host_index in host_indexes {
-            self.get_server_mut(host_index).majority_lease = None;
-        }
     }
 
     fn perform_operation(
