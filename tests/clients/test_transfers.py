@@ -243,8 +243,10 @@ class TransferTestCase(TenantTestCase):
         check_history(
             transfers, reads, [row[0] for row in applied_ids], [row[0] for row in balances]
         )
-        if self.has_failover:
-            self.assertFalse([item for item in transfers if item.outcome == "OUTCOME_UNKNOWN"])
+        # Only a JavaScript program without a proxy has nothing that repeats a COMMIT.
+        for item in transfers:
+            if self.has_failover or COMMANDS[item.program][0] != "node":
+                self.assertNotEqual(item.outcome, "OUTCOME_UNKNOWN", item)
         self.assertEqual(self.query_rows("PRAGMA integrity_check"), [("ok",)])
 
 

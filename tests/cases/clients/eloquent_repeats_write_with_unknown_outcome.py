@@ -2,7 +2,8 @@
 
 Eloquent repeats any statement whose error contains "reset by peer". The C library put that text in the
 `OUTCOME_UNKNOWN` of a write without a key, as with `--proxy` behind `pagefill proxy`. Every write now has a key, under
-which the library repeats it. `--control` closes the connection without a reset. It needs `php-illuminate-database`.
+which the library repeats it. With `--unknown`, every later response is lost too, and Eloquent must not take the
+`OUTCOME_UNKNOWN` for a lost connection. `--control` closes the connection without a reset. It needs `php-illuminate-database`.
 """
 
 import contextlib
@@ -18,14 +19,20 @@ from harness import BINARY, BugFound, Case, Cluster, run_case, send_request, wai
 from support.c_library import LIBRARY_PATH
 from support.cluster import SERVER_FLAGS
 
-CASES = [Case(bug=305), Case(bug=305, flags="--proxy")]
+CASES = [Case(bug=305), Case(bug=305, flags="--proxy"), Case(bug=305, flags="--proxy --unknown")]
 
 BALANCER_ADDRESS = ("127.0.0.1", 7000)
 MARKER = "invoice-17"
+RECONNECTION_MARKER = "reconnected"
+LOSES_ALL_RESPONSES = "--unknown" in sys.argv
 PHP_PROGRAM = f"""
 require 'Illuminate/Database/autoload.php';
 $manager = new Illuminate\\Database\\Capsule\\Manager();
 $manager->addConnection(['driver' => 'sqlite', 'database' => $argv[1]]);
+$manager->getConnection()->setReconnector(function () use ($manager) {{
+    echo '{RECONNECTION_MARKER} ';
+    $manager->getDatabaseManager()->reconnect();
+}});
 try {{
     $manager->getConnection()->table('payments')->insert(['reference' => '{MARKER}']);
     echo 'success';
@@ -44,7 +51,8 @@ def start_balancer(target: tuple[str, int], sends_reset: bool) -> None:
             has_write = False
             while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
                 has_write |= MARKER.encode() in data
-                if has_write and data.startswith(b"HTTP/1.1 200") and not has_failed.is_set():
+                is_lost = LOSES_ALL_RESPONSES if has_failed.is_set() else has_write
+                if is_lost and data.startswith(b"HTTP/1.1 200"):
                     has_failed.set()
                     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", sends_reset, 0))
                     return
@@ -68,13 +76,18 @@ def check_row_count(cluster: Cluster, is_control: bool) -> str:
         wait_until(lambda: send_request("GET", "http://127.0.0.1:8000/health"), "the proxy")
     start_balancer(("127.0.0.1", 8000) if uses_proxy else (server.host, 8080), sends_reset=not is_control)
     link_path = cluster.directory / "app.pagefill"
-    link_path.write_text("http://{}:{}/t/app/".format(*BALANCER_ADDRESS))
+    link_path.write_text(
+        "http://{}:{}/t/app/".format(*BALANCER_ADDRESS) + "?seeds_only=true&timeout=5s" * LOSES_ALL_RESPONSES
+    )
     (cluster.directory / "libsqlite3.so.0").symlink_to(LIBRARY_PATH)
     environment = os.environ | {"LD_LIBRARY_PATH": str(cluster.directory)}
     outcome = subprocess.check_output(["php", "-r", PHP_PROGRAM, link_path], env=environment, text=True, timeout=90)
     [(row_count,)] = cluster.execute_sql("app", "SELECT count(*) FROM payments")
     if row_count != 1:
         raise BugFound(f"expected 1 row after one insert(), got {row_count}; the program saw {outcome!r}")
+    if RECONNECTION_MARKER in outcome:
+        raise BugFound(f"expected no repetition by Eloquent, but it reconnected; the program saw {outcome!r}")
+    assert ("OUTCOME_UNKNOWN" in outcome) == LOSES_ALL_RESPONSES, outcome
     return f"the table has 1 row, and the program saw {outcome!r}"
 
 

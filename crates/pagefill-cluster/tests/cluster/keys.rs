@@ -296,6 +296,29 @@ async fn old_timed_key_is_found_in_the_log_and_a_key_from_the_future_never_runs(
 }
 
 #[tokio::test(start_paused = true)]
+async fn timed_key_from_before_the_retained_log_never_runs_again() {
+    let mut cluster = Cluster::start(3, Durability::Bucket).await;
+    let settings = &cluster.get_node(0).settings;
+    settings.set_retention(Duration::ZERO).await.unwrap();
+    let request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    request.send(&cluster, 0, First).await.unwrap();
+    evict_records(&cluster, 0).await;
+    for operation in [Operation::Compact, Operation::Gc, Operation::Gc] {
+        sleep(SETTLING_TIME).await;
+        run_operation(&cluster, 0, operation).await;
+    }
+    replace_servers(&mut cluster).await;
+    for kind in [Repeat, Settle] {
+        let error_kind = request.send(&cluster, 0, kind).await.unwrap_err();
+        assert_eq!(error_kind, ErrorKind::KeyRefused);
+    }
+    assert_eq!(
+        cluster.count_rows(0).await.unwrap(),
+        1 + EVICTING_ROW_COUNT as u64
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn search_for_a_timed_key_continues_before_a_restore_in_place() {
     let mut cluster = Cluster::start(3, Durability::Bucket).await;
     let request = KeyedRequest::new_timed(&cluster, 0, INSERT);

@@ -156,8 +156,10 @@ async fn sequence_that_the_owner_saw_once_misses_only_in_its_first_statement() {
             racing_index: Some(0),
             ..Client::new(&open_standby_of(&fixture, &owner).await)
         };
+        fixture.backend.stall_next_ranges(0);
         client.read_order_page(27_182).await;
         assert_eq!(client.miss_count, 0, "uses_literals = {uses_literals}");
+        assert_ne!(fixture.backend.count_ranges(), 0, "no page was missing");
     }
 }
 
@@ -173,8 +175,10 @@ async fn sequence_is_learned_from_interleaved_clients() {
     join_all((1..9).map(read_page)).await;
     let mut client = Client::new(&open_standby_of(&fixture, &owner).await);
     client.racing_index = Some(0);
+    fixture.backend.stall_next_ranges(0);
     client.read_order_page(27_182).await;
     assert_eq!(client.miss_count, 0);
+    assert_ne!(fixture.backend.count_ranges(), 0, "no page was missing");
 }
 
 #[tokio::test(flavor = "multi_thread")]

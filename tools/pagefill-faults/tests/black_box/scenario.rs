@@ -78,6 +78,10 @@ pub fn build_stable_options(server_count: usize, fill_mb_per_s: &str) -> Deploym
     options
 }
 
+fn read_schema_version(connection: &Connection) -> Result<u32> {
+    Ok(connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?)
+}
+
 /// Returns a rule for `method` on keys that contain `key_part`, whose hits can be awaited.
 pub fn build_fault_point(kind: FaultKind, method: &str, key_part: &str) -> Fault {
     Fault::new(kind)
@@ -124,7 +128,8 @@ pub struct Scenario {
     pub deployment: Deployment,
     pub reference: Connection,
     pub reference_path: PathBuf,
-    analyze_count: AtomicU32,
+    /// The commits of `ANALYZE` that have left the schema version of `reference` unchanged.
+    statistics_commit_count: AtomicU32,
     /// The server that receives the statements.
     pub entry_index: usize,
 }
@@ -151,7 +156,7 @@ impl Scenario {
             deployment,
             reference: open_reference(&reference_path)?,
             reference_path,
-            analyze_count: AtomicU32::new(0),
+            statistics_commit_count: AtomicU32::new(0),
             entry_index: 0,
         })
     }
@@ -191,8 +196,14 @@ impl Scenario {
         sql: &str,
         result: Result<StatementResult, HranaError>,
     ) -> Result<()> {
-        (self.analyze_count).fetch_add(sql.starts_with("ANALYZE").into(), Relaxed);
-        match (result, audit::query_rows(&self.reference, sql, [])) {
+        let is_analyze = sql.starts_with("ANALYZE");
+        let read_version = || read_schema_version(&self.reference).ok();
+        let old_version = is_analyze.then(read_version);
+        let expected = audit::query_rows(&self.reference, sql, []);
+        if is_analyze && old_version == Some(read_version()) {
+            self.statistics_commit_count.fetch_add(1, Relaxed);
+        }
+        match (result, expected) {
             (Ok(result), Ok(expected_rows)) => audit::compare_rows(&result.rows, &expected_rows),
             (Err(error), Err(expected))
                 if is_constraint_violation(&expected)
@@ -351,19 +362,13 @@ impl Scenario {
     /// Requires that the file at `path` has every byte of the reference that SQLite specifies.
     pub fn compare_with_reference(&self, path: &Path) -> Result<()> {
         const SCHEMA_VERSION_BYTES: std::ops::Range<usize> = 40..44;
-        let read_schema_version = |path: &Path| -> Result<u32> {
-            let connection = audit::open_immutable(path)?;
-            Ok(connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?)
-        };
         // Unlike SQLite, a tenant increments the version in a commit that only changes the statistics.
-        let (version, min_version) = (
-            read_schema_version(path)?,
-            read_schema_version(&self.reference_path)?,
-        );
-        let expected_versions = min_version..=min_version + self.analyze_count.load(Relaxed);
+        let version = read_schema_version(&audit::open_immutable(path)?)?;
+        let expected_version = read_schema_version(&audit::open_immutable(&self.reference_path)?)?
+            + self.statistics_commit_count.load(Relaxed);
         ensure!(
-            expected_versions.contains(&version),
-            "schema_version is {version}, expected {expected_versions:?}"
+            version == expected_version,
+            "schema_version is {version}, expected {expected_version}"
         );
         let unspecified_bytes = UnspecifiedBytes::find_in_file(&self.reference_path)?;
         audit::compare_files(path, &self.reference_path, |offset, block| {
