@@ -7,7 +7,7 @@ use pagefill_checker::{Time, Transaction};
 pub use pagefill_checker::{Violation, ViolationKind};
 
 use crate::{
-    attribution::{Cause, classify_error},
+    attribution::is_defect,
     history::{History, Operation, Outcome, Read, Register, Write},
     schema::{self, AccessPath},
 };
@@ -87,7 +87,7 @@ fn check_error(operation: &Operation) -> Result<(), (ViolationKind, String)> {
             let detail = "the error reports damage or absence";
             Err((ViolationKind::CorruptionError, detail.into()))
         }
-        Some(error) if classify_error(error) == Cause::Defect => {
+        Some(error) if is_defect(error) => {
             let detail = "no fault causes this error";
             Err((ViolationKind::UnexplainedError, detail.into()))
         }

@@ -46,7 +46,7 @@ pub async fn run_copies(
     let record_error = |started_at, error: anyhow::Error| {
         let (mut report, summary) = (report.lock(), summarize_command_error(&error));
         report.add_count(format!("copy/failed/{summary}"), 1);
-        report.record_failed_command(started_at, format!("{error:#}"));
+        report.record_failed_command(None, started_at, &error);
     };
     let record_rows = |recorder: &Recorder, copied_at: Instant, rows| {
         let period = copied_at - recorder.started_at..recorder.read_clock();

@@ -113,7 +113,7 @@ impl Source {
         drop(guard);
         writer.await??;
         if let Ok(Err(error)) = &result {
-            (report.lock()).record_failed_command(started_at, format!("{error:#}"));
+            (report.lock()).record_failed_command(None, started_at, error);
         }
         let outcome = if matches!(result, Ok(Ok(_))) {
             self.expects_tenant = Some(true);

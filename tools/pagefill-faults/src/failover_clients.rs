@@ -109,7 +109,7 @@ impl FailoverClients {
         }
         self.network.unblock_links(&links);
         report.lock().add_count("fault/client-links", 1);
-        report.lock().record_fault_period(started_at);
+        (report.lock().timeline).record_link_fault(started_at, Instant::now());
     }
 
     pub async fn run_link_faults(

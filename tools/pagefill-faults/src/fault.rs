@@ -90,7 +90,58 @@ pub enum Fault {
     StoreProxyPages,
 }
 
+/// The component that a fault breaks, which determines the errors that it can cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FaultClass {
+    /// Servers are killed or frozen.
+    Stop,
+    GracefulStop,
+    /// Links between servers are blocked.
+    Partition,
+    /// Requests to the store fail or wait: those of the affected servers, or of all if there is none.
+    Store,
+    Disk,
+    Clock,
+}
+
 impl Fault {
+    pub(crate) fn list_classes(self) -> &'static [FaultClass] {
+        use {Fault::*, FaultClass::*};
+        match self {
+            Kill
+            | KillAndWipe
+            | OldDisk
+            | TornDisk
+            | RottedDisk
+            | ForeignDisk
+            | Freeze
+            | WipeOwnerAndStandby
+            | FreezeOwnerAndStandby
+            | KillStandbyThenFreezeOwner
+            | KillOwnerThenFreezeSuccessor
+            | KillFleet
+            | WipeFleet
+            | KillMembers
+            | FreezeMembers
+            | WipeMembers
+            | OldDiskMembers
+            | MixedRestartOfMembers
+            | WipeMembersInTurn => &[Stop],
+            Terminate | Drain => &[GracefulStop],
+            PeerPartition | StandbyPartition | PairPartition | OneWayPartition
+            | PartitionMembers => &[Partition],
+            Isolation | InboundPartition | OutboundPartition => &[Partition, Store],
+            HeldStoreRequests | HeldStoreResponses | StoreOutage | StoreThrottling
+            | StoreConflicts | StoreLostReplies | StoreLateWrites | StoreCorruptBodies
+            | StoreCutBodies | StoreShortBodies | StoreSlowness | StoreDown
+            | StoreInternalErrors | StoreStrayNotFound | StorePageReadErrors | StoreProxyPages
+            | OwnerWithoutStore => &[Store],
+            StandbyWithoutStore | WitnessWithoutStore | KillOwnerWithLateWrites => &[Store, Stop],
+            ClockSkew => &[Clock],
+            FullDisk | FailedDisk | FailedSyncs | StalledSyncs => &[Disk],
+        }
+    }
+
     /// Returns whether the fault needs a cluster without other faults when it starts.
     pub fn must_be_first(self) -> bool {
         matches!(self, Self::Terminate | Self::Drain) || self.must_be_alone()

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -20,6 +20,7 @@ use crate::{
     disk_images::DiskImages,
     failover_clients::FailoverClients,
     fault::Fault,
+    fault_timeline::{FaultTimeline, spawn_stall_probe},
     fork_chain::ForkChain,
     liveness,
     maintenance::{self, Durability},
@@ -63,9 +64,9 @@ pub struct RunOptions {
     /// Whether to restore a tenant in place and undelete it, which needs a retention longer than the run.
     pub checks_undo: bool,
     pub commands: Vec<OperatorCommand>,
-    /// Whether recovery must take the manual's times, and requests may fail only under a fault. A
-    /// busy machine stalls servers, which is a fault that the harness has no record of.
-    pub checks_timing: bool,
+    /// Whether the machine may stall servers. A recovery then need not take the manual's times, and
+    /// the errors of a takeover or a lack of CPU need no fault.
+    pub is_machine_busy: bool,
     /// Whether some commits change over 4 MiB.
     pub has_large_batches: bool,
     /// Whether there are also clients of the Rust driver and of a proxy, whose links fail too.
@@ -83,12 +84,13 @@ pub async fn run_with_faults(options: RunOptions) -> Result<Report> {
         Deployment::create(&options.deployment).await?,
         Arc::<SharedReport>::default(),
     );
+    report.lock().timeline = FaultTimeline::new(Instant::now(), options.is_machine_busy);
+    if options.is_machine_busy {
+        spawn_stall_probe(&report);
+    }
     let result = load_and_check(&mut deployment, &options, &report).await;
     let mut report = std::mem::take(&mut *report.lock());
     report.record_result("run", result);
-    if options.checks_timing {
-        report.judge_failed_requests();
-    }
     report.record_result("panic", deployment.check_logs());
     for interposer in &deployment.interposers {
         report.add_count(
@@ -242,7 +244,14 @@ async fn load_and_check(
         .lock()
         .record_result("fork", forks_result.flatten().transpose());
     tasks.join_all().await;
-    run_final_checks(deployment, options, &recorders, fork_chain.as_ref(), report).await
+    for recorder in &recorders {
+        (report.lock()).record_failed_requests(recorder.take_failed_requests());
+    }
+    let result =
+        run_final_checks(deployment, options, &recorders, fork_chain.as_ref(), report).await;
+    // After the final checks, which skip some of their work in a run that has already failed.
+    report.lock().judge_failed_requests(recorders[0].started_at);
+    result
 }
 
 async fn run_final_checks(
@@ -315,7 +324,6 @@ async fn check_final_state(
         {
             let mut report = report.lock();
             report.count_operations(&history);
-            report.record_failed_operations(&history, recorder.started_at);
             report.judge_history(tenant, &history, deployment.directory.path())?;
             break (history, audit_result?);
         }

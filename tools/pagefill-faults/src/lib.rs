@@ -15,6 +15,7 @@ pub mod disk_images;
 pub mod endpoints;
 pub mod failover_clients;
 pub mod fault;
+mod fault_timeline;
 mod fork_chain;
 pub mod harness;
 pub mod history;

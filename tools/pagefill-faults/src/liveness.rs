@@ -4,7 +4,9 @@ use anyhow::{Context, Result, ensure};
 use pagefill_testkit::{Server, wait_until};
 use procfs::process::Process;
 
-use crate::{deployment::Deployment, report::SharedReport, workload::RECOVERY_TIMEOUT};
+use crate::{
+    deployment::Deployment, fault_timeline::Group, report::SharedReport, workload::RECOVERY_TIMEOUT,
+};
 
 /// For a server of a few tenants with 30 MB in all.
 const MAX_MEMORY_MIB: u64 = 512;
@@ -60,9 +62,9 @@ pub async fn check_usage(deployment: &Deployment, report: &SharedReport) -> Resu
     .await
 }
 
-/// Waits until a tenant under writes has a group of three that commits at the tenant's level. A smaller
-/// deployment, or a release without levels, has no such groups.
-pub async fn check_group(deployment: &Deployment, tenant: &str) -> Result<()> {
+/// Waits until a tenant under writes has a group of three that commits at the tenant's level, and
+/// returns it. A smaller deployment, or a release without levels, has no such groups.
+pub(crate) async fn check_group(deployment: &Deployment, tenant: &str) -> Result<Option<Group>> {
     wait_until(
         &format!("{tenant} has a whole group"),
         RECOVERY_TIMEOUT,
@@ -73,7 +75,7 @@ pub async fn check_group(deployment: &Deployment, tenant: &str) -> Result<()> {
                 .as_deref()
                 .filter(|_| deployment.servers.len() >= 3)
             else {
-                return Ok(Some(()));
+                return Ok(Some(None));
             };
             // A commit that is not in the bucket shows that every member is the running process.
             let is_at_level = match level {
@@ -81,7 +83,11 @@ pub async fn check_group(deployment: &Deployment, tenant: &str) -> Result<()> {
                 _ => !status.is_replicating,
             };
             ensure!(status.witness.is_some() && is_at_level, "{status:?}");
-            Ok(Some(()))
+            let indexes = deployment
+                .find_member_indexes(&status)
+                .into_iter()
+                .flatten();
+            Ok(Some(Vec::from_iter(indexes).try_into().ok()))
         },
     )
     .await

@@ -87,7 +87,7 @@ struct RunArguments {
     /// Commands to repeat and check during the faults, such as copy,cutover
     #[arg(long, value_delimiter = ',')]
     commands: Vec<OperatorCommand>,
-    /// Allow 60 s for each recovery, and errors between faults, because the machine stalls servers
+    /// Allow 60 s for each recovery, and takeovers and `OVERLOADED` between faults, because the machine stalls servers
     #[arg(long)]
     busy_machine: bool,
     /// First-byte latency of the stand-in
@@ -234,7 +234,7 @@ async fn run_clusters(arguments: RunArguments) -> Result<Report> {
         fault_count: arguments.fault_count,
         row_count: arguments.workload.row_count,
         durability: Durability::Bucket,
-        checks_timing: !arguments.busy_machine,
+        is_machine_busy: arguments.busy_machine,
         has_large_batches: true,
         has_failover_clients: arguments.failover_clients,
         checks_undo: arguments.undo,

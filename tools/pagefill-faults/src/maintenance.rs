@@ -12,7 +12,7 @@ use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    attribution::{Cause, classify_error},
+    attribution::{FailedRequest, RequestProperties, Route},
     report::SharedReport,
     workload::{RECOVERY_TIMEOUT, Recorder, Traffic},
 };
@@ -111,11 +111,9 @@ pub fn spawn_maintenance(
         let run_actions = stop.clone().run_until_cancelled_owned(async move {
             loop {
                 sleep(Duration::from_millis(rng.u64(..max_interval_ms))).await;
-                let (action, admin) = (
-                    actions[rng.usize(..actions.len())],
-                    &clients[rng.usize(..clients.len())],
-                );
-                let started_at = Instant::now();
+                let action = actions[rng.usize(..actions.len())];
+                let server_index = rng.usize(..clients.len());
+                let (admin, started_at) = (&clients[server_index], Instant::now());
                 let result = match is_switch {
                     _ if recorder.get_traffic() != Traffic::Mixed => continue,
                     true => admin.set_durability(&recorder.tenant, action).await,
@@ -123,12 +121,17 @@ pub fn spawn_maintenance(
                 };
                 match result.map_err(|error| format!("{action}: {error:#}")) {
                     Ok(()) => report.lock().add_count(format!("action/{action}"), 1),
-                    Err(error) if classify_error(&error) == Cause::Fault => {
-                        report.lock().record_failed_command(started_at, error)
-                    }
-                    Err(error) => report
-                        .lock()
-                        .record_unexplained_error(&recorder.tenant, error),
+                    Err(error) => report.lock().record_failed_requests([FailedRequest {
+                        tenant: Some(recorder.tenant.clone()),
+                        route: Route::Server(server_index),
+                        properties: RequestProperties {
+                            is_action: true,
+                            may_commit: true,
+                            ..Default::default()
+                        },
+                        period: started_at..Instant::now(),
+                        error,
+                    }]),
                 }
                 if let Ok(status) = admin.get_tenant(&recorder.tenant).await {
                     let level = status.durability.as_deref().unwrap_or("bucket");

@@ -1,14 +1,15 @@
 //! What a run did and which checks failed.
 
-use std::{collections::BTreeMap, ops::Range, path::Path, time::Instant};
+use std::{collections::BTreeMap, path::Path, time::Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::{
-    attribution::{Cause, FailedRequest, classify_error},
+    attribution::{FailedRequest, RequestProperties, Route},
     checker::{Violation, ViolationKind, check_history},
+    fault_timeline::FaultTimeline,
     history::{History, Outcome},
 };
 
@@ -25,7 +26,7 @@ pub struct Report {
     #[serde(skip)]
     pub failures: Vec<String>,
     #[serde(skip)]
-    fault_periods: Vec<Range<Instant>>,
+    pub(crate) timeline: FaultTimeline,
     #[serde(skip)]
     failed_requests: Vec<FailedRequest>,
 }
@@ -74,43 +75,48 @@ impl Report {
         }
     }
 
-    /// Records that faults were active from `started_at` until now.
-    pub(crate) fn record_fault_period(&mut self, started_at: Instant) {
-        self.fault_periods.push(started_at..Instant::now());
+    pub(crate) fn record_failed_requests(
+        &mut self,
+        requests: impl IntoIterator<Item = FailedRequest>,
+    ) {
+        self.failed_requests.extend(requests);
     }
 
-    /// Records that a command, sent at `started_at`, has just failed.
-    pub(crate) fn record_failed_command(&mut self, started_at: Instant, description: String) {
-        let period = started_at..Instant::now();
+    /// Records that a command of the command line, started at `started_at`, has just failed.
+    pub(crate) fn record_failed_command(
+        &mut self,
+        tenant: Option<&str>,
+        started_at: Instant,
+        error: &anyhow::Error,
+    ) {
         self.failed_requests.push(FailedRequest {
-            period,
-            description,
+            tenant: tenant.map(str::to_owned),
+            route: Route::Command,
+            properties: RequestProperties::default(),
+            period: started_at..Instant::now(),
+            error: format!("{error:#}"),
         });
     }
 
-    /// Records the errors of `history` that need a fault. Its clock began at `origin`.
-    pub(crate) fn record_failed_operations(&mut self, history: &History, origin: Instant) {
-        for operation in &history.operations {
-            if operation.outcome.get_error().map(classify_error) == Some(Cause::Fault) {
-                self.failed_requests.push(FailedRequest {
-                    period: origin + operation.invoked_at..origin + operation.completed_at,
-                    description: format!("{operation:?}"),
-                });
-            }
-        }
-    }
-
-    pub(crate) fn record_unexplained_error(&mut self, subject: &str, evidence: String) {
-        let kind = ViolationKind::UnexplainedError;
-        self.record_violations(subject, vec![Violation { kind, evidence }]);
-    }
-
-    /// Records a violation for each request that failed while no fault was active.
-    pub(crate) fn judge_failed_requests(&mut self) {
+    /// Records a violation for each error that neither the workload nor a fault explains. Its
+    /// evidence has times since `origin`.
+    pub(crate) fn judge_failed_requests(&mut self, origin: Instant) {
         for request in std::mem::take(&mut self.failed_requests) {
-            if !request.is_explained_by(&self.fault_periods) {
-                self.record_unexplained_error("a period without faults", request.description);
+            if request.is_explained_by(&self.timeline) {
+                continue;
             }
+            let FailedRequest {
+                tenant,
+                route,
+                properties,
+                period,
+                error,
+            } = request;
+            let (start, end) = (period.start - origin, period.end - origin);
+            let evidence = format!("{start:?} to {end:?}, {route:?}, {properties:?}: {error}");
+            let kind = ViolationKind::UnexplainedError;
+            let subject = tenant.as_deref().unwrap_or("a command");
+            self.record_violations(subject, vec![Violation { kind, evidence }]);
         }
     }
 

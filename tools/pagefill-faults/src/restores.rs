@@ -58,7 +58,7 @@ pub async fn record_restores(
         if let Err(error) = location.run_command("restore", &arguments).await {
             report
                 .lock()
-                .record_failed_command(started_at, format!("{error:#}"));
+                .record_failed_command(Some(&recorder.tenant), started_at, &error);
             if format!("{error:#}").contains(&format!("tenant {} does not exist", recorder.tenant))
             {
                 report.lock().record_violations(

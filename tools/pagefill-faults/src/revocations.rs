@@ -96,7 +96,7 @@ async fn check_revocation(
             }
         };
         if let (Err(error), ()) = tokio::join!(command, hold_lock) {
-            (report.lock()).record_failed_command(started_at, format!("{error:#}"));
+            (report.lock()).record_failed_command(None, started_at, &error);
             _ = lock_holder.close().await;
             return None;
         }

@@ -14,9 +14,9 @@ use strum::VariantArray;
 use tokio::time::sleep;
 
 use crate::{
-    attribution::MAX_RECOVERY_TIME,
     deployment::Deployment,
     fault::Fault,
+    fault_timeline::MAX_RECOVERY_TIME,
     harness::RunOptions,
     injector::Injector,
     liveness,
@@ -27,6 +27,8 @@ use crate::{
 /// In `docs/operations.md`, 3 s until a server without the store passes its tenants on, and 2.7 s
 /// for a takeover.
 const MAX_FAILOVER_TIME: Duration = Duration::from_millis(5700);
+/// How long the load continues after the last recovery, when no fault explains an error.
+const FAULT_FREE_PERIOD: Duration = Duration::from_secs(2);
 
 struct Rounds<'a> {
     injector: Injector<'a>,
@@ -38,8 +40,6 @@ struct Rounds<'a> {
     /// Faults are drawn without replacement, so that a short run covers many kinds.
     pending_faults: Vec<Fault>,
     fault_count: usize,
-    /// When the first fault of the current round began.
-    faults_started_at: Option<Instant>,
 }
 
 /// Runs rounds until `options.fault_count` faults have been injected. Fails if the cluster does not recover.
@@ -65,7 +65,6 @@ pub async fn run_fault_rounds(
         rng,
         pending_faults: Vec::new(),
         fault_count: 0,
-        faults_started_at: None,
     };
     rounds.wait_for_recovery().await?;
     while rounds.fault_count < options.fault_count {
@@ -75,16 +74,16 @@ pub async fn run_fault_rounds(
         rounds.write_log("ending faults")?;
         let result = rounds.injector.end_faults().await;
         report.lock().record_result("restart", result);
-        if let Some(started_at) = rounds.faults_started_at.take() {
-            report.lock().record_fault_period(started_at);
-        }
+        report.lock().timeline.record_end_of_faults(Instant::now());
         // Every other round, the next faults hit a cluster that is still recovering.
         if rounds.rng.bool() {
             rounds.wait_for_recovery().await?;
         }
         sleep(Duration::from_millis(rounds.rng.u64(..400))).await;
     }
-    rounds.wait_for_recovery().await
+    rounds.wait_for_recovery().await?;
+    sleep(FAULT_FREE_PERIOD).await;
+    Ok(())
 }
 
 /// Returns the node ids of the group that `message` names, if that error asks for `accept-data-loss`.
@@ -154,14 +153,16 @@ impl Rounds<'_> {
     async fn inject_fault(&mut self, fault: Fault) -> Result<Vec<usize>> {
         let tenant = &self.recorders[self.rng.usize(..self.recorders.len())].tenant;
         self.write_log(&format!("starting {fault} for {tenant}"))?;
-        self.faults_started_at.get_or_insert_with(Instant::now);
+        let started_at = Instant::now();
         let result = self.injector.inject_fault(fault, tenant).await;
         self.fault_count += usize::from(!matches!(result, Ok(None)));
         let Some(indexes) = result.with_context(|| format!("cannot inject {fault}"))? else {
             return Ok(Vec::new());
         };
         self.write_log(&format!("started {fault} on servers {indexes:?}"))?;
-        self.report.lock().add_count(format!("fault/{fault}"), 1);
+        let mut report = self.report.lock();
+        report.add_count(format!("fault/{fault}"), 1);
+        report.timeline.record_fault(fault, &indexes, started_at);
         Ok(indexes)
     }
 
@@ -177,7 +178,7 @@ impl Rounds<'_> {
         // A lost disk counts until its groups are replaced. Faults hit that rebuild in the rounds
         // that follow no recovery, and in `WipeMembersInTurn`.
         let (started_at, deployment) = (Instant::now(), &*self.injector.deployment);
-        try_join_all(
+        let groups = try_join_all(
             self.recorders
                 .iter()
                 .map(|recorder| liveness::check_group(deployment, &recorder.tenant)),
@@ -187,6 +188,12 @@ impl Rounds<'_> {
             .lock()
             .add_sample("group_recovery_ms", started_at.elapsed().as_millis() as u64);
         self.injector.record_recovery();
+        let tenants = self
+            .recorders
+            .iter()
+            .map(|recorder| recorder.tenant.clone());
+        (self.report.lock().timeline)
+            .record_recovery(tenants.zip(groups).collect(), Instant::now());
         liveness::check_usage(self.injector.deployment, self.report).await
     }
 
@@ -218,7 +225,7 @@ impl Rounds<'_> {
             .await?;
         let duration = started_at.elapsed();
         ensure!(
-            !self.options.checks_timing || duration <= max_wait,
+            self.options.is_machine_busy || duration <= max_wait,
             "the servers answered after {duration:?}, and the manual allows {max_wait:?}"
         );
         Ok(duration)

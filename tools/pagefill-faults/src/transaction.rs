@@ -2,7 +2,10 @@
 
 mod driver;
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
@@ -10,7 +13,9 @@ use pagefill_client::Connection;
 use pagefill_testkit::{HranaClient, HranaError, HranaStream, Statement, StatementResult, Value};
 
 use crate::{
-    attribution::{CLOSED_STREAM_MESSAGE, ROLLBACK_MESSAGE},
+    attribution::{
+        CLOSED_STREAM_MESSAGE, FailedRequest, ROLLBACK_MESSAGE, RequestProperties, Route,
+    },
     history::{Operation, Outcome, Read, Register, Write},
     schema::{self, AccessPath},
     workload::{LONG_REQUEST_TIMEOUT, MAX_THINK_TIME_MS, Recorder, SHORT_REQUEST_TIMEOUT},
@@ -51,6 +56,20 @@ pub enum RequestKind {
 }
 
 impl RequestKind {
+    /// Returns whether the transaction keeps a stream open between requests.
+    fn has_stream_state(self, route: Route) -> bool {
+        match self {
+            Self::AutocommitRead
+            | Self::AutocommitWrite
+            | Self::Batch
+            | Self::LargeBatch
+            | Self::CursorWrite => false,
+            // The driver runs it as an interactive transaction.
+            Self::FailingBatch => route == Route::FailoverClient,
+            _ => true,
+        }
+    }
+
     /// Returns whether to use a WebSocket, as a third of the transactions on a stream do.
     fn choose_websocket(self, rng: &mut Rng) -> bool {
         match self {
@@ -74,14 +93,17 @@ struct Transaction<'a> {
     writes: Vec<Write>,
     /// Writes that do not share the outcome of the transaction, because their statement failed.
     separate_writes: Vec<(Write, Outcome)>,
+    /// The errors after which the transaction went on, in order.
+    ignored_errors: Vec<String>,
+    has_immediate_begin: bool,
     is_commit_sent: bool,
     uses_websocket: bool,
 }
 
 /// The way by which a transaction reaches the cluster.
 pub enum Entry<'a> {
-    /// A client of the server at this URL.
-    Server(&'a HranaClient, &'a str),
+    /// A client of the server with this index.
+    Server(&'a HranaClient, usize),
     Proxy(&'a HranaClient),
     Driver(Box<Connection>),
 }
@@ -101,12 +123,17 @@ pub async fn run_transaction(
         reads: Vec::new(),
         writes: Vec::new(),
         separate_writes: Vec::new(),
+        ignored_errors: Vec::new(),
+        has_immediate_begin: false,
         is_commit_sent: false,
         uses_websocket,
     };
     let invoked_at = recorder.read_clock();
     let (result, entry_name) = match &mut entry {
-        Entry::Server(client, url) => (transaction.execute_request(client, kind).await, *url),
+        Entry::Server(client, index) => (
+            transaction.execute_request(client, kind).await,
+            &*recorder.endpoints.urls[*index],
+        ),
         Entry::Proxy(client) => (transaction.execute_request(client, kind).await, "the proxy"),
         Entry::Driver(connection) => (
             transaction.execute_in_driver(connection, kind).await,
@@ -122,6 +149,11 @@ pub async fn run_transaction(
             },
         },
     };
+    let route = match entry {
+        Entry::Server(_, index) => Route::Server(index),
+        Entry::Proxy(_) | Entry::Driver(_) => Route::FailoverClient,
+    };
+    transaction.record_errors(kind, route, invoked_at, &outcome);
     let record_operation = |reads, writes, outcome| {
         recorder.record_operation(Operation {
             is_backup_read: false,
@@ -195,6 +227,42 @@ fn check_stream(stream: &HranaStream, last_error: Option<anyhow::Error>) -> Resu
 }
 
 impl Transaction<'_> {
+    /// Records the ignored errors and that of `outcome` for their attribution.
+    fn record_errors(
+        &self,
+        kind: RequestKind,
+        route: Route,
+        invoked_at: Duration,
+        outcome: &Outcome,
+    ) {
+        use RequestKind::*;
+        let ignored_errors = self.ignored_errors.iter().map(String::as_str);
+        for (index, error) in ignored_errors.chain(outcome.get_error()).enumerate() {
+            let properties = RequestProperties {
+                has_stream_state: kind.has_stream_state(route),
+                is_cursor: kind == CursorWrite,
+                is_action: false,
+                may_commit: self.is_commit_sent,
+                may_conflict: !self.has_immediate_begin
+                    && !self.reads.is_empty()
+                    && !matches!(kind, InteractiveRead),
+                has_invalid_statement: matches!(
+                    kind,
+                    FailingBatch | InteractiveDespiteErrors | PipelineDespiteErrors
+                ),
+                has_earlier_error: index > 0,
+            };
+            let started_at = self.recorder.started_at + invoked_at;
+            self.recorder.record_failed_request(FailedRequest {
+                tenant: Some(self.recorder.tenant.clone()),
+                route,
+                properties,
+                period: started_at..Instant::now(),
+                error: error.to_owned(),
+            });
+        }
+    }
+
     /// Runs the transaction and returns the sequence of each write.
     async fn execute_request(
         &mut self,
@@ -330,6 +398,7 @@ impl Transaction<'_> {
             .execute_read(async |select| stream.execute(select).await)
             .await;
         let (mut sequences, mut last_error) = (Vec::new(), read_result.err());
+        (self.ignored_errors).extend(last_error.iter().map(|error| format!("{error:#}")));
         for _ in 0..WRITE_COUNT_DESPITE_ERRORS {
             check_stream(stream, last_error.take())?;
             if self.rng.usize(..8) == 0 {
@@ -338,6 +407,8 @@ impl Transaction<'_> {
                     false => INSERT_OR_ROLLBACK.into(),
                 };
                 let error = stream.execute(statement).await.err();
+                self.ignored_errors
+                    .extend(error.iter().map(ToString::to_string));
                 check_stream(stream, error.map(Into::into))?;
             }
             match stream.execute(self.build_write()).await {
@@ -346,6 +417,7 @@ impl Transaction<'_> {
                     let write = self.writes.pop().context("the write was not recorded")?;
                     self.separate_writes
                         .push((write, Outcome::from_error(&error, false)));
+                    self.ignored_errors.push(error.to_string());
                     last_error = Some(error.into());
                 }
             }
@@ -385,6 +457,8 @@ impl Transaction<'_> {
                     .extend(writes.iter().map(|&write| (write, outcome.clone())));
             })?;
         let end_result = results.pop().context("the pipeline has no result")?;
+        let errors = results.iter().filter_map(|result| result.as_ref().err());
+        self.ignored_errors.extend(errors.map(ToString::to_string));
         let mut sequences = Vec::new();
         for (write, result) in writes.into_iter().zip(&results[1..]) {
             match result {
@@ -412,7 +486,8 @@ impl Transaction<'_> {
     }
 
     fn choose_begin(&mut self) -> &'static str {
-        ["BEGIN", "BEGIN IMMEDIATE"][self.rng.usize(..2)]
+        self.has_immediate_begin = self.rng.usize(..2) == 1;
+        ["BEGIN", "BEGIN IMMEDIATE"][usize::from(self.has_immediate_begin)]
     }
 
     async fn end_transaction(&mut self, stream: &mut HranaStream, commits: bool) -> Result<()> {

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    attribution::FailedRequest,
     endpoints::Endpoints,
     history::{History, Operation, Outcome, Write},
     schema,
@@ -96,6 +97,7 @@ pub struct Recorder {
     next_write_id: AtomicI64,
     traffic: Mutex<Traffic>,
     operations: Mutex<Vec<Operation>>,
+    failed_requests: Mutex<Vec<FailedRequest>>,
 }
 
 impl Recorder {
@@ -111,6 +113,7 @@ impl Recorder {
             next_write_id: AtomicI64::new(1),
             traffic: Mutex::new(Traffic::Mixed),
             operations: Mutex::default(),
+            failed_requests: Mutex::default(),
         })
     }
 
@@ -137,6 +140,14 @@ impl Recorder {
 
     pub fn record_operation(&self, operation: Operation) {
         self.operations.lock().push(operation);
+    }
+
+    pub(crate) fn record_failed_request(&self, request: FailedRequest) {
+        self.failed_requests.lock().push(request);
+    }
+
+    pub(crate) fn take_failed_requests(&self) -> Vec<FailedRequest> {
+        std::mem::take(&mut self.failed_requests.lock())
     }
 
     /// Starts clients that run until `stop`. Each stays with one server, so that a frozen server
@@ -184,9 +195,13 @@ impl Recorder {
             for &kind in self.get_traffic().list_probes() {
                 let description = format!("{url} answers an {kind:?} of {}", self.tenant);
                 wait_until(&description, RECOVERY_TIMEOUT, || async {
-                    let outcome =
-                        run_transaction(self, Entry::Server(client, url), kind, &mut Rng::new())
-                            .await;
+                    let outcome = run_transaction(
+                        self,
+                        Entry::Server(client, server_index),
+                        kind,
+                        &mut Rng::new(),
+                    )
+                    .await;
                     ensure!(
                         matches!(outcome, Outcome::Acknowledged { .. }),
                         "{outcome:?}"
@@ -252,7 +267,12 @@ impl Recorder {
             false => kind,
         };
         let clients = [&self.short_timeout_clients, &self.long_timeout_clients][rng.usize(..2)];
-        let url = &self.endpoints.urls[server_index];
-        run_transaction(self, Entry::Server(&clients[server_index], url), kind, rng).await;
+        run_transaction(
+            self,
+            Entry::Server(&clients[server_index], server_index),
+            kind,
+            rng,
+        )
+        .await;
     }
 }

@@ -33,7 +33,7 @@ fn build_run_options(faults: &[Fault], durability: Durability) -> RunOptions {
         fault_count: faults.len(),
         row_count: 8000,
         durability,
-        checks_timing: false,
+        is_machine_busy: true,
         has_large_batches: false,
         has_failover_clients: false,
         checks_undo: false,
