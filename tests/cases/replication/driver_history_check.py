@@ -4,8 +4,7 @@ Six servers in three zones have a small and a large tenant at each level. The la
 schema changes. Restores, forks and rounds of `copy` count as reads. Each destructive fault overlaps a transient one.
 With `--upgrade`, the servers start as `PAGEFILL_PREVIOUS_BINARY`, and are upgraded with one rollback halfway.
 
-`CLIENT_PYTHON` needs the driver, SQLAlchemy and Django. `C_LIBRARY_DIRECTORY` holds the C library as
-`libsqlite3.so.0`. `--control` injects no fault.
+`CLIENT_PYTHON` needs the driver, SQLAlchemy and Django. `--control` injects no fault.
 """
 
 import argparse
@@ -44,7 +43,6 @@ parser.add_argument("--upgrade", action="store_true")
 parser.add_argument("--check-mutations", action="store_true", help="also require that the checker rejects mutations")
 OPTIONS, _ = parser.parse_known_args()
 
-SUPPORT_DIRECTORY = Path(__file__).resolve().parents[1] / "support"
 INTERPOSER_SOURCE = Path(__file__).resolve().parents[3] / "tools/pagefill-faults/src/interposer.c"
 SERVER_FLAGS = ("--worker-threads", 2, "--wal-size", "64MiB", "--page-memory", "256MiB")
 TENANTS = {f"{size}-{level}": level for size in ("small", "large") for level in ("bucket", "replicated")}
@@ -56,7 +54,7 @@ EXPECTED_ERRORS = (
     "SQLITE_IOERR", "SQLITE_FULL", "SQLITE_ABORT", "TRANSPORT", "HRANA_", "SERVER_ERROR", "CONNECTION",
 )  # fmt: skip
 # The documented error of a stalled disk.
-EXPECTED_MESSAGES = ["has waited for a stalled file"]
+STALLED_FILE_MESSAGE = "has waited for a stalled file"
 STORE_FAULTS = [
     {"kind": "stall", "method": "PUT"}, {"kind": "down"}, {"kind": "lose_reply", "probability": 0.4},
     {"kind": "apply_late", "delay_ms": 2500, "probability": 0.4}, {"kind": "slow", "delay_ms": 700},
@@ -73,6 +71,7 @@ class Run:
         self.operations: dict[str, list[Operation]] = {tenant: [] for tenant in TENANTS}
         self.binaries: dict[str, str] = {}
         self.faults: list[tuple[float, str]] = []
+        self.disk_stall_periods: list[tuple[float, float]] = []
         self.violations: list[str] = []
         self.counts: Counter[str] = Counter()
         self.max_recovery_seconds, self.is_stopped = 0.0, threading.Event()
@@ -111,21 +110,13 @@ class Run:
 
     def start_programs(self, tenant: str) -> Iterator[tuple[str, subprocess.Popen[str]]]:
         """Short timeouts make unknown outcomes, which later reads must settle."""
-        commands = {}
         for driver, timeout in zip(NATIVE_DRIVERS, self.random.sample((0.15, 0.5, 2, 60, 60), 5), strict=True):
             seeds = self.random.sample(list(self.cluster.servers.values()), 4)
             url = ",".join(f"{server.url}/t/{tenant}/" for server in seeds)
-            commands[driver] = [os.environ["CLIENT_PYTHON"], "-P", "driver_program.py", driver, url, str(timeout)]
+            yield driver, workload.start_program(self.cluster, driver, url, timeout)
         for client, scheme in (("knex", "http"), ("libsql-http", "http"), ("libsql-websocket", "ws")):
             url = f"{scheme}://{PROXY_ADDRESS}/t/{tenant}/"
-            commands[client] = ["node", "driver_program.cjs", client.split("-")[0], url]
-        for client, command in commands.items():
-            environment = os.environ | {"NODE_PATH": os.environ["CLIENT_NODE_MODULES"]}
-            environment |= {"LD_LIBRARY_PATH": os.environ["C_LIBRARY_DIRECTORY"]} if client == "c" else {}
-            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-            process = subprocess.Popen(command, cwd=SUPPORT_DIRECTORY, env=environment, text=True, **pipes)
-            self.cluster.processes.append(process)
-            yield client, process
+            yield client, workload.start_program(self.cluster, client.split("-")[0], url)
 
     def read_backups(self) -> None:
         def record_read(tenant: str, kind: str, start: float, read: Callable[[], list[tuple[Any, ...]]]) -> None:
@@ -254,7 +245,8 @@ class Run:
             if "large" in name:
                 self.wait_for_large_commit(tenant)
             self.record_fault(name, (tenant, [server.node_id for server in targets], seconds))
-            deadline = time.monotonic() + seconds
+            started_at = time.monotonic()
+            deadline = started_at + seconds
             if action in ("kill", "wipe"):
                 self.kill_servers(targets, action == "wipe")
             elif action == "terminate":
@@ -281,6 +273,8 @@ class Run:
             targets[0].process.wait(90)
         for server in targets:
             self.set_disk_state(server.node_id, "healthy")
+        if action == "stalled":
+            self.disk_stall_periods.append((started_at, time.monotonic()))
         if action in ("kill", "wipe", "terminate"):
             self.start_servers([server.node_id for server in targets])
         if exited := [server.node_id for server in servers if not server.is_running()]:
@@ -337,6 +331,11 @@ class Run:
             self.inject_fault(self.random.choice(faults))
         self.inject_fault("kill_fleet")
 
+    def is_explained_by_stalled_disk(self, operation: Operation) -> bool:
+        return STALLED_FILE_MESSAGE in operation.message and any(
+            start <= operation.end and operation.start <= end for start, end in self.disk_stall_periods
+        )
+
     def check_tenant(self, tenant: str) -> list[str]:
         def get_complete_status() -> Any:
             self.cluster.execute_sql(tenant, workload.READ_LOG)
@@ -352,19 +351,14 @@ class Run:
             [] if filecmp.cmp(owner_path, restored_path, False) else ["the owner's file differs from a restore"]
         )
         self.cluster.run_cli("verify", tenant, *self.cluster.store_flags)
-        restored, replayed = sqlite3.connect(restored_path), workload.create_database(":memory:")
-        order = [write_id for (write_id,) in restored.execute("SELECT write_id FROM log ORDER BY seq")]
-        violations += check_history(replayed, operations, order)
-        queries = [f"SELECT * FROM {name}" for name in ("log", "account", "queue", "bulk", "release")]
-        for sql in [*queries, workload.READ_SCHEMA, "PRAGMA integrity_check"]:
-            if restored.execute(sql).fetchall() != replayed.execute(sql).fetchall():
-                violations.append(f"{sql} differs between the restore and the replay")
+        replay_violations, replayed, order = workload.check_restore(restored_path, operations)
+        violations += replay_violations
         if not OPTIONS.upgrade and query_backup(self.cluster, COPY_BUCKET, tenant, workload.READ_DIGEST) != (
             replayed.execute(workload.READ_DIGEST).fetchall()
         ):
             violations.append("the copy differs from the replay")
         errors = [entry for entry in operations if entry.error and not entry.error.startswith(EXPECTED_ERRORS)]
-        errors = [entry for entry in errors if not any(text in entry.message for text in EXPECTED_MESSAGES)]
+        errors = [entry for entry in errors if not self.is_explained_by_stalled_disk(entry)]
         violations += [f"unexpected error: {entry}" for entry in errors[:3]]
         if OPTIONS.check_mutations and not violations and tenant == "small-bucket":
             for name, history in list_mutations(operations, order).items():

@@ -1,14 +1,15 @@
-// The JavaScript form of driver_program.py. Usage: driver_program.cjs knex|libsql URL
+// The JavaScript form of driver_program.py. Usage: driver_program.cjs knex|libsql URL [TIMEOUT_SECONDS]
 
 const { createInterface } = require("node:readline");
 const { setTimeout: sleep } = require("node:timers/promises");
 
-const [driver, url] = process.argv.slice(2);
+const [driver, url, timeoutSeconds = 60] = process.argv.slice(2);
 const getTime = () => Number(process.hrtime.bigint()) / 1e9;
 
 function openKnex() {
   const { PagefillClient } = require("../../../clients/knex");
-  const database = require("knex")({ client: PagefillClient, connection: { url }, useNullAsDefault: true });
+  const connection = { url, timeoutMs: timeoutSeconds * 1000 };
+  const database = require("knex")({ client: PagefillClient, connection, useNullAsDefault: true });
   const adapt = (target) => async (sql) => {
     const rows = await target.raw(sql);
     return Array.isArray(rows) ? rows.map(Object.values) : [];

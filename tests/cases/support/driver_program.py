@@ -17,7 +17,14 @@ DRIVER, URL, TIMEOUT_SECONDS = sys.argv[1], sys.argv[2], float(sys.argv[3])
 
 def adapt_connection(connection, wait=lambda result: result):
     def execute(sql):
-        return wait(wait(connection.execute(sql)).fetchall())
+        if not sql.endswith("; COMMIT"):
+            return wait(wait(connection.execute(sql)).fetchall())
+        try:
+            wait(connection.executescript(sql))
+        except Exception:
+            wait(connection.rollback())
+            raise
+        return []
 
     @contextmanager
     def open_transaction(begin):
@@ -93,8 +100,8 @@ def open_driver():
     import pagefill.aio
 
     options = {"timeout": TIMEOUT_SECONDS, "isolation_level": None}
-    if DRIVER == "dbapi":
-        return adapt_connection(pagefill.connect(URL, **options))
+    if DRIVER.startswith("dbapi"):
+        return adapt_connection(pagefill.connect(URL, seeds_only=DRIVER == "dbapi-seeds-only", **options))
     if DRIVER == "aio":
         wait = asyncio.new_event_loop().run_until_complete
         return adapt_connection(wait(pagefill.aio.connect(URL, **options)), wait)

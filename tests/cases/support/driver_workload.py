@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import os
 import random
 import sqlite3
 import subprocess
@@ -10,7 +11,9 @@ import threading
 import time
 from pathlib import Path
 
-from support.replay_checker import UNKNOWN_OUTCOME, Operation
+from harness import Cluster
+from support.c_library import build_library_environment
+from support.replay_checker import UNKNOWN_OUTCOME, Operation, check_history
 
 ACCOUNT_COUNT = 3000
 # 37 MB, so that a write of every row spills with `--page-memory 256MiB`.
@@ -38,6 +41,7 @@ SMALL_WEIGHTS = {"autocommit": 20, "transaction": 30, "read": 35, "read_log": 10
 LARGE_WEIGHTS = SMALL_WEIGHTS | {
     "large_autocommit": 0.6, "large_transaction": 0.9, "replace_view": 1, "rebuild_index": 0.6, "vacuum": 0.2,
 }  # fmt: skip
+SUPPORT_DIRECTORY = Path(__file__).resolve().parent
 operation_ids = itertools.count(1)
 
 
@@ -109,7 +113,7 @@ def draw_statements(kind: str, write_id: int) -> tuple[list[str], bool]:
             return [f"{log} RETURNING seq"], False
         case "vacuum":
             return ["VACUUM"], False
-        case "replace_view":
+        case "replace_view" | "script":
             return ["DROP VIEW release", f"CREATE VIEW release AS SELECT {write_id} AS write_id", log], True
         case "rebuild_index":
             create_index = ["CREATE INDEX bulk_body ON bulk (body)"] * random.randrange(2)
@@ -119,6 +123,25 @@ def draw_statements(kind: str, write_id: int) -> tuple[list[str], bool]:
         steps.append(["SAVEPOINT large", "UPDATE bulk SET version = -1", "ROLLBACK TO large", "RELEASE large"])
     steps.insert(random.randint(0, len(steps)), [log + random.choice(("", "", " RETURNING seq"))])
     return [sql for step in steps for sql in step], True
+
+
+def start_program(cluster: Cluster, driver: str, url: str, timeout_seconds: float = 60) -> subprocess.Popen[str]:
+    """Start `driver_program.cjs` or `driver_program.py`, whichever has `driver`."""
+    if driver in ("knex", "libsql"):
+        command = ["node", "driver_program.cjs"]
+    else:
+        command = [os.environ["CLIENT_PYTHON"], "-P", "driver_program.py"]
+    environment = build_library_environment(cluster) if driver == "c" else os.environ
+    process = subprocess.Popen(
+        [*command, driver, url, str(timeout_seconds)],
+        cwd=SUPPORT_DIRECTORY,
+        env=environment | {"NODE_PATH": os.environ["CLIENT_NODE_MODULES"]},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    cluster.processes.append(process)
+    return process
 
 
 def run_client(
@@ -138,13 +161,28 @@ def run_client(
         is_write = not kind.startswith(("read", "vacuum"))
         operation = Operation(operation_id, client, kind, statements, is_write, time.monotonic())
         command = {"begin": begin if is_interactive else None, "statements": statements, "pause": pause}
+        if kind == "script":
+            command |= {"begin": None, "statements": ["; ".join(["BEGIN IMMEDIATE", *statements, "COMMIT"])]}
         print(json.dumps(command), file=process.stdin, flush=True)
         line = process.stdout.readline()
         operation.end = time.monotonic()
         assert line, f"the program {client} has exited during {command}"
         vars(operation).update(json.loads(line))
-        if kind == "vacuum":
+        if kind in ("vacuum", "script"):
             operation.results = []
         is_unknown = operation.error == UNKNOWN_OUTCOME
         operation.is_settled_by_reads = is_unknown and settles_writes
         operations.append(operation)
+
+
+def check_restore(path: Path, operations: list[Operation]) -> tuple[list[str], sqlite3.Connection, list[int]]:
+    """Replay the commits of the restored file `path`. Return the violations, the replay and the order of the writes."""
+    restored, replayed = sqlite3.connect(path), create_database(":memory:")
+    order = [write_id for (write_id,) in restored.execute("SELECT write_id FROM log ORDER BY seq")]
+    if violations := check_history(replayed, operations, order):
+        return violations, replayed, order
+    queries = [f"SELECT * FROM {name}" for name in ("log", "account", "queue", "bulk", "release")]
+    for sql in [*queries, READ_SCHEMA, "PRAGMA integrity_check"]:
+        if restored.execute(sql).fetchall() != replayed.execute(sql).fetchall():
+            violations.append(f"{sql} differs between the restore and the replay")
+    return violations, replayed, order

@@ -93,15 +93,17 @@ def check_history(database: sqlite3.Connection, operations: list[Operation], ord
             if not is_too_late and is_true_of_state(database, read):
                 continue
             if write is None or read.end < write.start:
-                violations.append(f"wrong or stale read, in no state up to {position}: {read}")
+                unknown = [entry for entry in writes if entry.is_settled_by_reads and entry.end < read.start]
+                detail = f"; it must show the write with an unknown outcome {unknown[-1]}" if unknown else ""
+                violations.append(f"wrong or stale read, in no state up to {position}: {read}{detail}")
             else:
                 unplaced.append(read)
                 first_end = min(first_end, read.end)
         reads[:index] = unplaced
+        if write and write.start > acknowledged_at[position + 1]:
+            violations.append(f"write at {position} precedes one that was acknowledged before it began: {write}")
         if write is None or len(violations) >= MAX_VIOLATION_COUNT:
             break
-        if write.start > acknowledged_at[position + 1]:
-            violations.append(f"write at {position} precedes one that was acknowledged before it began: {write}")
         database.execute("BEGIN")
         expected = [run_statement(database, sql) for sql in write.statements]
         database.execute("COMMIT")
