@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use pagefill_hrana::has_interrupt_error;
 use pagefill_hrana::route::RouteTag;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
@@ -54,7 +55,8 @@ impl Transcript {
         }
     }
 
-    /// Returns `None` once the transaction is too large to keep.
+    /// Returns `None` once the transaction is too large to keep, or has an interrupted statement.
+    /// A replay would run that again, for hours if an operator has cancelled it.
     pub fn append(
         mut self,
         request: Request,
@@ -62,7 +64,10 @@ impl Transcript {
         route_tag: Option<RouteTag>,
     ) -> Option<Self> {
         self.byte_count += request.get_byte_count();
-        if self.byte_count > MAX_TRANSCRIPT_BYTES || self.entries.len() == MAX_REQUEST_COUNT {
+        if self.byte_count > MAX_TRANSCRIPT_BYTES
+            || self.entries.len() == MAX_REQUEST_COUNT
+            || has_interrupt_error(&reply.content)
+        {
             return None;
         }
         let response_hash = xxh3_128(&reply.content);

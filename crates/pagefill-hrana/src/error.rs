@@ -22,6 +22,12 @@ pub struct Error {
     pub raw_code: Option<i32>,
 }
 
+/// Returns whether a server's `json` has an error with the code `SQLITE_INTERRUPT`, without decoding
+/// it. No value matches, as the quotes would be escaped inside a string.
+pub fn has_interrupt_error(json: &[u8]) -> bool {
+    memchr::memmem::find(json, br#""code":"SQLITE_INTERRUPT""#).is_some()
+}
+
 impl Error {
     pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
         let code = code.into();

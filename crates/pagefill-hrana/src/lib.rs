@@ -14,7 +14,7 @@ mod sql_text;
 mod sqlite;
 mod value;
 
-pub use error::{CommitState, Error};
+pub use error::{CommitState, Error, has_interrupt_error};
 pub use protocol::*;
 pub use sql_text::SqlText;
 pub use value::Value;
