@@ -15,8 +15,8 @@ from harness import BugFound, Case, Cluster, RequestError, run_case
 CASES = [
     Case(bug=281, flags="tmpdir"),
     Case(bug=282, flags="quota"),
-    Case(bug=283, flags="pause", expected_failure=r"expected fill_paused to be true until fill/resume, got false$"),
-    Case(bug=283, flags="restart", expected_failure=r"expected fill_paused to be true until fill/resume, got false$"),
+    Case(bug=283, flags="pause"),
+    Case(bug=283, flags="restart"),
 ]
 
 CLONE_NEWNS = 0x20000

@@ -120,12 +120,20 @@ impl OwnerOperations {
         tracing::info!(%tenant, ?restoration, "restored in place");
         // This server has most of the restored pages, so it should stay the owner.
         let (owner_operations, epoch) = (self.clone(), epoch.next());
-        self.process.spawn(async move {
+        let is_fill_paused = owner.get_fill().is_paused();
+        let takeover = self.process.spawn(async move {
             _ = (owner_operations
                 .takeovers
                 .acquire_ownership(&replica, TakeoverCause::Succession { epoch }))
             .await;
+            if let Some(owner) = replica.get_owner().filter(|_| is_fill_paused) {
+                owner.get_fill().is_paused.send_replace(true);
+            }
         });
+        // Otherwise the pause could undo a `fill/resume` that follows the reply.
+        if is_fill_paused {
+            _ = takeover.await;
+        }
         Ok(Reply::Restored(restoration))
     }
 

@@ -17,8 +17,11 @@ use crate::{
     error::{ErrorKind, RequestError},
     execution::{cancellation::CancellationCause, streams::Streams},
     failover::store_access::{CHECK_INTERVAL, OWNER_PROBE_TIMEOUT, StoreAccess},
-    message::{Reply, TenantRequest},
-    peers::{Peers, request_lease::RequestLease},
+    message::{Operation, Reply, TenantRequest},
+    peers::{
+        Peers,
+        request_lease::{LeaseGrantor, RequestLease},
+    },
     process::Process,
     replication::{
         owner::{DURABILITY_TIMEOUT, Owner},
@@ -35,6 +38,8 @@ const RECENT_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(13);
 /// this long while none may.
 const TRANSACTION_TIMEOUTS: [Duration; 2] =
     [Duration::from_millis(4500), Duration::from_millis(500)];
+
+const PAUSE_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// A drain cancels a write request of this age. It is the default statement timeout.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(30);
@@ -221,6 +226,7 @@ impl Handovers {
         mut epoch: Epoch,
         successor: &NodeIdentity,
     ) -> Result<(), RequestError> {
+        self.spawn_fill_pause(replica, successor);
         loop {
             let request = TenantRequest::TakeOver { epoch }.address(&replica.tenant);
             let route = match self.peers.call_live(successor, request).await? {
@@ -258,6 +264,27 @@ impl Handovers {
                     .await
             }
         }
+    }
+
+    /// If the fill of the tenant is paused here, pauses it on `successor` once that is the owner.
+    /// The task outlives its caller, which may end when this server steps down.
+    fn spawn_fill_pause(&self, replica: &Replica, successor: &NodeIdentity) {
+        let Some(owner) = (replica.get_owner()).filter(|owner| owner.get_fill().is_paused()) else {
+            return;
+        };
+        let (peers, successor) = (self.peers.clone(), successor.clone());
+        let request = TenantRequest::Operate(Operation::PauseFill).address(&replica.tenant);
+        let pause = async move {
+            owner.stepped_down.cancelled().await;
+            while owner.get_fill().is_paused()
+                && let Ok(Reply::Refused) = LeaseGrantor::new(&peers)
+                    .call(&successor, request.clone())
+                    .await
+            {
+                sleep(PAUSE_RETRY_DELAY).await;
+            }
+        };
+        self.process.spawn(timeout(DURABILITY_TIMEOUT, pause));
     }
 
     /// Has the standby take over as after a failure, which costs this server one call. Writes in

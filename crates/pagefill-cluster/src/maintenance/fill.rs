@@ -36,6 +36,10 @@ pub(crate) struct Fill {
 }
 
 impl Fill {
+    pub fn is_paused(&self) -> bool {
+        *self.is_paused.borrow()
+    }
+
     pub fn has_working_set(&self) -> bool {
         *self.has_working_set.borrow()
     }
