@@ -20,5 +20,11 @@
   Sending them earlier only brings each task's next large request. The client moves to a new connection by itself
   when the old one is 60 s old, but waiting for that exceeds `--shutdown-timeout`.
   The case shows this with `--large`, as an expected failure.
+- **Why no closure can be safe:** `@libsql/client` leaves a socket in two ways only (`#openStream` in its `ws.js`): when it is
+  closed, which fails every pending request, or at an age of 60 s. A request that was sent on a socket can be answered only there.
+  Only the last message can share a read with the closure, so each earlier large response can bring a request that must fail.
+  To wait for those 60 s would help that client alone. In a rolling restart its socket is always new, so each server would take
+  over a minute, and a supervisor's SIGKILL would turn requests that did not run into unknown outcomes. That was not built. The same
+  holds for [bug 196](196-websocket-drain-never-becomes-quiet.md). HTTP and the proxy have no such limit.
 - **Tests:** `sql::tests::websocket_shutdown`.
 - **Cost:** up to 32 MiB of held responses for each WebSocket during a shutdown.

@@ -10,5 +10,7 @@
 - **Not fixed:** a stream that always begins in the request of its COMMIT never releases the write lock, and never waits
   at the gate. If each of its transactions got 5 s, no handover would end. Moving its next transaction to the successor
   would release a lock that `BEGIN IMMEDIATE` has acknowledged, and one request cannot run on two owners.
+  So three things cannot all hold for such a stream: a drain ends, an acknowledged lock is kept, and no request fails. The request
+  that fails has no effect, and the drivers and the proxy replay its transaction.
 - **Tests:** `transaction_that_begins_in_the_request_of_a_commit_gets_five_seconds` in `crates/pagefill-cluster/tests/handover.rs`.
 - **Cost:** such a stream delays a handover by up to 10 s, where it was 5 s.
