@@ -207,8 +207,16 @@ impl Registration {
     }
 
     pub async fn deregister(&self) {
+        self.announce_departure().await;
+        self.delete_record().await;
+    }
+
+    pub async fn announce_departure(&self) {
         self.process.draining.cancel();
         self.notify_members(Message::Leave).await;
+    }
+
+    pub async fn delete_record(&self) {
         let keys = [self.format_record_key()];
         if let Err(error) = self.process.store.delete(&keys, Priority::Commit).await {
             tracing::warn!(%error, "cannot remove this server's membership record");

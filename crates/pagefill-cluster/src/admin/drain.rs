@@ -1,11 +1,15 @@
 //! Moves every tenant off this server.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use derive_new::new;
 use futures::{StreamExt, future::join_all, stream};
 use pagefill_format::{Seal, Successor};
 use pagefill_storage::CompactionGoal;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     balancing::group_selection::GroupSelector,
@@ -24,6 +28,8 @@ use crate::{
 
 const HANDOVER_CONCURRENCY: usize = 64;
 const MAX_DRAIN_ROUND_COUNT: usize = 4;
+const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const STORE_OUTAGE_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments, reason = "one for each dependency")]
@@ -89,6 +95,26 @@ impl Drain {
     pub async fn release_tenants(self: &Arc<Self>) -> Result<(), RequestError> {
         self.process.draining.cancel();
         self.hand_over_tenants().await
+    }
+
+    /// Returns once the store has answered no write for `STORE_OUTAGE_TIMEOUT`. A shutdown then skips
+    /// what needs the store: its tenants fail over as after a crash, which loses no acknowledged write.
+    pub async fn wait_for_store_outage(&self) {
+        let store = &self.process.bucket_lease.probe_store;
+        loop {
+            sleep(STORE_PROBE_INTERVAL).await;
+            let probe = async {
+                while store.probe_write("probes/access-check").await.is_err() {
+                    sleep(STORE_PROBE_INTERVAL).await;
+                }
+            };
+            if timeout(STORE_OUTAGE_TIMEOUT, probe).await.is_err() {
+                tracing::warn!(
+                    "the object store has not answered for {STORE_OUTAGE_TIMEOUT:?}; shutting down without it"
+                );
+                return;
+            }
+        }
     }
 
     pub fn has_tenants(&self) -> bool {

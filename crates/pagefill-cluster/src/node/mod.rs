@@ -12,6 +12,7 @@ use futures::{FutureExt, TryFutureExt, future::join_all};
 use pagefill_format::{KeyOrigin, TenantName};
 use pagefill_hrana::PipelineRequest;
 use pagefill_store::Store;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     admin::{
@@ -198,15 +199,31 @@ impl Node {
 
     /// Like `shut_down`, and runs `drain_clients` after the handovers, while this server is a member.
     pub async fn shut_down_with(self: &Arc<Self>, drain_clients: impl Future<Output = ()>) {
-        if let Err(error) = self.drain.release_tenants().await {
-            tracing::warn!(%error, "not every tenant was handed over; the rest fail over");
-        }
-        drain_clients.await;
-        self.registration.deregister().await;
-        tokio::time::sleep(SHUTDOWN_DELAY).await;
-        if let Err(error) = self.meter.flush_usage().await {
-            tracing::warn!(%error, "the last minute of usage is lost");
-        }
+        let store_outage = CancellationToken::new();
+        let watch_store = async {
+            self.drain.wait_for_store_outage().await;
+            store_outage.cancel();
+            std::future::pending().await
+        };
+        let leave_cluster = async {
+            let release = store_outage.run_until_cancelled(self.drain.release_tenants());
+            if let Some(Err(error)) = release.await {
+                tracing::warn!(%error, "not every tenant was handed over; the rest fail over");
+            }
+            drain_clients.await;
+            self.registration.announce_departure().await;
+            (store_outage.run_until_cancelled(self.registration.delete_record())).await;
+            tokio::time::sleep(SHUTDOWN_DELAY).await;
+            match store_outage
+                .run_until_cancelled(self.meter.flush_usage())
+                .await
+            {
+                Some(Ok(())) => {}
+                Some(Err(error)) => tracing::warn!(%error, "the last minute of usage is lost"),
+                None => tracing::warn!("the usage since the store's last answer is lost"),
+            }
+        };
+        tokio::select! { biased; () = leave_cluster => {}, () = watch_store => {} }
         join_all(
             self.replicas
                 .list_replicas()

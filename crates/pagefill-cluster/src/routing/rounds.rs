@@ -5,11 +5,16 @@ use std::time::Duration;
 use pagefill_format::TenantName;
 use tokio::time::{Instant, sleep};
 
-use crate::error::{ErrorKind, RequestError};
+use crate::{
+    error::{ErrorKind, RequestError},
+    process::Process,
+};
 
 /// The limit with the time that was spent on former owners.
 pub(crate) const MAX_ROUTING_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) const ROUTING_TIMEOUT: Duration = Duration::from_secs(15);
+/// Replaces what is left of `ROUTING_TIMEOUT` once this server has stopped, and only its requests delay its exit.
+const STOPPED_ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Paces the rounds of one request, and ends them at a deadline.
@@ -17,6 +22,8 @@ pub(super) struct Rounds {
     started_at: Instant,
     timeout: Duration,
     count: u32,
+    /// The start of the first round after this server stopped.
+    stopped_at: Option<Instant>,
 }
 
 impl Rounds {
@@ -25,6 +32,7 @@ impl Rounds {
             started_at: Instant::now(),
             timeout: ROUTING_TIMEOUT,
             count: 0,
+            stopped_at: None,
         }
     }
 
@@ -35,10 +43,23 @@ impl Rounds {
     }
 
     /// The first few rounds follow routes at once; later ones back off.
-    pub(super) async fn start_next(&mut self, tenant: &TenantName) -> Result<(), RequestError> {
+    pub(super) async fn start_next(
+        &mut self,
+        process: &Process,
+        tenant: &TenantName,
+    ) -> Result<(), RequestError> {
         self.count += 1;
         if self.count > 5 {
             sleep(RETRY_DELAY * (self.count - 5).min(10)).await;
+        }
+        // `is_cancelled` takes a shared lock, which a first round avoids.
+        if self.count > 1
+            && process.stopping.is_cancelled()
+            && self.stopped_at.get_or_insert_with(Instant::now).elapsed() >= STOPPED_ROUTING_TIMEOUT
+        {
+            return Err(ErrorKind::Unavailable.with_message(format!(
+                "this server is shutting down, and no other took a request for tenant {tenant} within {STOPPED_ROUTING_TIMEOUT:?}"
+            )));
         }
         let message =
             || format!("no server took a request for tenant {tenant} within {ROUTING_TIMEOUT:?}");

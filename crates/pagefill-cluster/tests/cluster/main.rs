@@ -46,6 +46,7 @@ mod revocation;
 mod routing;
 mod scheduling;
 mod short_faults;
+mod shutdown;
 mod silent_routers;
 mod slow_open;
 mod standby;
