@@ -602,3 +602,20 @@ class RegexTest(DjangoTestCase):
         Account.objects.create(name="[a&&b]")
         for pattern in models.F("name"), "a$\n", r"(a)\1", r"\p{L}":
             self.assertRaises(OperationalError, Account.objects.filter(name__regex=pattern).count)
+
+    def test_word_boundaries_are_those_of_python_or_an_error(self) -> None:
+        names = ["", "cafe\u0301", "m\u00b2", "x\u0301m", "m m", "cafe"]
+        Account.objects.bulk_create(Account(name=name) for name in names)
+        for pattern in r"\bcafes?\b", r"\bm\b", r"(\bm|x\b)", r"^\B$", r"b\b.*":
+            all_names = Account.objects.values_list("name", flat=True)
+            expected = {name for name in all_names if re.search(pattern, name)}
+            self.assertEqual(set(all_names.filter(name__regex=pattern)), expected, pattern)
+        self.assertRaises(OperationalError, Account.objects.filter(name__regex=r"m\b.").count)
+
+    def test_computed_pattern_is_refused_on_a_text_that_python_reads_differently(self) -> None:
+        for pattern, name in ("a$", "a\n"), (r"\w", "\u00b2"), (r"\s", "\x1c"), ("(?i)i", "\u0131"):
+            accounts = Account.objects.filter(name__regex=functions.Trim(models.Value(pattern)))
+            self.assertEqual(accounts.filter(name="b").exists(), pattern == r"\w")
+            account = Account.objects.create(name=name)
+            self.assertRaises(OperationalError, accounts.count)
+            account.delete()

@@ -1,8 +1,6 @@
 """Translates the patterns of `__regex` and `__iregex` from Python's syntax to that of REGEXP."""
 
-import importlib
 import re
-import sys
 from collections.abc import Sequence
 from typing import Any
 
@@ -10,9 +8,7 @@ from django.db import OperationalError
 from django.db.models import Value
 from django.db.models.lookups import Regex
 
-# Python's own parser. A node is an opcode and its argument.
-PARSER = importlib.import_module("re._parser" if sys.version_info >= (3, 11) else "sre_parse")
-Node = tuple[Any, Any]
+from .word_boundaries import PARSER, REPETITIONS, Node, replace_outer_boundaries
 
 # The members of each class for Unicode, and under `re.ASCII`.
 CLASSES = {
@@ -22,14 +18,28 @@ CLASSES = {
 }
 # Without case, Python takes these four letters for one.
 I_LETTERS = "iI\u0130\u0131"
-REPETITIONS = ("MAX_REPEAT", "MIN_REPEAT")
 # Finds what the two syntaxes read differently: `\<`, `\>`, `\b{`, and in a class `[` or an operator.
 AMBIGUOUS_SYNTAX = r"(?s)^(?:[^\\]|\\.)*?(?:\\[<>]|\\b\{|\[\^?\]?(?:[^\]\\]|\\.)*?(?:\[|&&|--|~~))"
 INVALID_PATTERN = "(this pattern has another meaning than in Python; pass it as a string"
+# Word characters for only one of the two, such as combining marks and superscript digits.
+AMBIGUOUS_CHARACTER = r"[\w~~[\pL\pN_]]"
+INVALID_BOUNDARY = r"(this \b or \B cannot be evaluated as in Python on a text with combining marks"
+UNICODE_BOUNDARY_PATTERN = re.compile(r"\(\?u:\\[bB]\)")
+# The parts of an untranslated pattern, each with the texts in which it has another meaning.
+AMBIGUOUS_COMBINATIONS = (
+    (r"\$", r"\n$"),
+    (r"\\[bBwW]", AMBIGUOUS_CHARACTER),
+    (r"\\[sS]", r"[\x1c-\x1f]"),
+    (r"\\B", "^$"),
+    (r"\(\?[a-z]*i", "[\u0130\u0131]"),
+    ("(?s)\\(\\?[a-z]*i.*[\u0130\u0131]", "[iI]"),
+)
 # Truth values, for which `min` is AND and `max` is OR.
 NEVER, MAYBE, ALWAYS = range(3)
 # Whether the rest of a pattern matches before the text's final newline, and at the text's end.
 Outcomes = tuple[int, int]
+# SQL and its parameters.
+Expression = tuple[str, Sequence[object]]
 
 
 def escape_character(code: int) -> str:
@@ -180,17 +190,50 @@ def translate_nodes(nodes: Sequence[Node], flags: int, rest: Outcomes) -> str:
 
 
 def translate_pattern(pattern: str) -> str:
-    """Returns a pattern that REGEXP finds in the texts in which `re.search` finds `pattern`."""
+    """Returns a pattern that REGEXP finds in the texts in which `re.search` finds `pattern`.
+
+    `compile_match` handles the texts on which the two disagree about an inner word boundary.
+    """
     try:
         nodes = PARSER.parse(pattern)
         flags = nodes.state.flags
+        if not flags & re.ASCII:
+            nodes = replace_outer_boundaries(nodes)
         text = translate_nodes(nodes, flags, (ALWAYS, ALWAYS))
         return "(?i)" * bool(flags & re.IGNORECASE) + text
     except (re.error, OverflowError, ValueError) as error:
         raise OperationalError(f"cannot use the pattern {pattern!r}: {error}") from error
 
 
-def compile_lookup(lookup: Regex, compiler: Any, connection: Any) -> tuple[str, Sequence[object]]:
+def compile_match(pattern: str, text_sql: str, text_params: Sequence[object]) -> Expression:
+    """Returns a condition that equals `re.search`, and fails on a text for which it cannot."""
+    translation = translate_pattern(pattern)
+    # The server compiles a pattern once only if it is constant.
+    match_sql = f"{text_sql} REGEXP %s"
+    sql, params = match_sql, [*text_params, translation]
+    if (unbounded := UNICODE_BOUNDARY_PATTERN.sub("()", translation)) != translation:
+        sql = f"iif({match_sql} AND {match_sql}, {match_sql}, {sql})"
+        patterns = AMBIGUOUS_CHARACTER, unbounded, INVALID_BOUNDARY
+        params[:0] = [param for pattern in patterns for param in (*text_params, pattern)]
+    # Before Python 3.14, `\B` does not match the empty text.
+    if r"u:\B)" in translation and not re.search(pattern, ""):
+        sql = f"({sql} AND {text_sql} != '')"
+        params += text_params
+    return sql, params
+
+
+def compile_computed_pattern(
+    sql: str, params: Sequence[object], text_sql: str, text_params: Sequence[object]
+) -> Expression:
+    """Only the server knows this pattern, so it is invalid wherever it would need a translation."""
+    condition, condition_params = f"{sql} REGEXP %s", [*params, AMBIGUOUS_SYNTAX]
+    for syntax, ambiguous_text in AMBIGUOUS_COMBINATIONS:
+        condition += f" OR ({text_sql} REGEXP %s AND {sql} REGEXP %s)"
+        condition_params += [*text_params, ambiguous_text, *params, syntax]
+    return f"iif({condition}, %s, {sql})", [*condition_params, INVALID_PATTERN, *params]
+
+
+def compile_lookup(lookup: Regex, compiler: Any, connection: Any) -> Expression:
     """Compiles a lookup for any SQLite backend."""
     if connection.display_name != "pagefill":
         return lookup.as_sql(compiler, connection)  # type: ignore[no-any-return]
@@ -198,10 +241,9 @@ def compile_lookup(lookup: Regex, compiler: Any, connection: Any) -> tuple[str, 
     prefix = "(?i)" if lookup.lookup_name == "iregex" else ""
     pattern = lookup.rhs.value if isinstance(lookup.rhs, Value) else lookup.rhs
     if isinstance(pattern, str) and not lookup.bilateral_transforms:
-        return f"{text_sql} REGEXP %s", [*text_params, translate_pattern(prefix + pattern)]
-    # Only the server knows this pattern, so it cannot be translated.
+        return compile_match(prefix + pattern, text_sql, text_params)
     sql, params = lookup.process_rhs(compiler, connection)
-    return (
-        f"{text_sql} REGEXP iif({sql} REGEXP %s, %s, %s || {sql})",
-        [*text_params, *params, AMBIGUOUS_SYNTAX, INVALID_PATTERN, prefix, *params],
+    sql, params = compile_computed_pattern(
+        f"(%s || {sql})", [prefix, *params], text_sql, text_params
     )
+    return f"{text_sql} REGEXP {sql}", [*text_params, *params]
