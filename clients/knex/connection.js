@@ -4,8 +4,14 @@
 const { createClient } = require("@libsql/client/http");
 const { PagefillError, convertError } = require("./error.js");
 const { fetchPipeline } = require("./fetch.js");
-const { fetchScript } = require("./script.js");
-const { classifyStatement, disablesQueryOnly, isControlStatement } = require("./statement.js");
+const { fetchScript, listSettingNames } = require("./script.js");
+const {
+  classifyStatement,
+  disablesQueryOnly,
+  hasSchemaChange,
+  isControlStatement,
+  mayEndTransaction,
+} = require("./statement.js");
 const { convertBinding } = require("./values.js");
 
 /**
@@ -40,11 +46,13 @@ class Connection {
   #settings = new Map();
   /**
    * The running script, and the state that it has left.
-   * @type {{ sql: string, state?: import("./script.js").ScriptState } | undefined}
+   * @type {import("./script.js").Script | undefined}
    */
   #script;
   /** Whether the running request can commit. */
   #mayCommit = false;
+  /** Whether the running request or the open transaction has a schema change. */
+  #hasSchemaChange = false;
   lastInsertRowid = 0n;
 
   /** @param {import("./index.js").PagefillConnectionConfig} config */
@@ -53,7 +61,10 @@ class Connection {
       throw new TypeError(`connection.url must be an http:// or https:// URL, not ${url}`);
     }
     const fetchRequest = (/** @type {Request} */ request) =>
-      fetchPipeline(request, [...this.#settings.values()], timeoutMs, this.#mayCommit);
+      fetchPipeline(request, [...this.#settings.values()], timeoutMs, {
+        mayCommit: this.#mayCommit,
+        hasSchemaChange: this.#hasSchemaChange,
+      });
     this.#isReadOnly = Boolean(options?.readonly);
     if (this.#isReadOnly) {
       this.#settings.set("query_only", "PRAGMA query_only = ON");
@@ -63,9 +74,8 @@ class Connection {
       authToken,
       intMode: "bigint",
       fetch: (/** @type {Request} */ request) => {
-        const script = this.#script;
-        return script
-          ? fetchScript(request, script.sql, fetchRequest, (state) => (script.state = state))
+        return this.#script
+          ? fetchScript(request, this.#script, fetchRequest)
           : fetchRequest(request);
       },
     });
@@ -79,7 +89,7 @@ class Connection {
   async execute(sql, bindings = []) {
     this.#checkReadOnly(sql);
     const args = bindings.map(convertBinding);
-    return this.#enqueue(() => this.#runStatement(sql, args));
+    return this.#enqueue(() => this.#runStatement(sql, args), sql);
   }
 
   /**
@@ -91,7 +101,7 @@ class Connection {
     return this.#enqueue(async () => {
       this.#checkReadOnly(sql);
       await (isControlStatement(sql) ? this.#runStatement(sql, []) : this.#runScript(sql));
-    });
+    }, sql);
   }
 
   /**
@@ -125,10 +135,15 @@ class Connection {
   /**
    * @template T
    * @param {() => Promise<T>} operation
+   * @param {string} sql What `operation` runs.
    * @returns {Promise<T>}
    */
-  #enqueue(operation) {
-    const result = this.#lastOperation.then(operation);
+  #enqueue(operation, sql = "") {
+    const result = this.#lastOperation.then(() => {
+      this.#hasSchemaChange =
+        (this.#hasSchemaChange && Boolean(this.#transaction)) || hasSchemaChange(sql);
+      return operation();
+    });
     this.#lastOperation = result.catch(() => {});
     return result;
   }
@@ -192,16 +207,20 @@ class Connection {
    * @returns {Promise<void>}
    */
   async #runScript(sql) {
-    this.#script = { sql };
+    const isDeferralPending = this.#settings.has("defer_foreign_keys");
+    this.#script = { sql, settingNames: listSettingNames(sql, isDeferralPending) };
+    // Only a request that cannot commit has no fixed deadline in a proxy's transaction.
+    const mayCommit = !this.#transaction || !this.#hasSchemaChange || mayEndTransaction(sql);
     const script = this.#script;
     try {
-      await this.#sendRequest((target) => target.executeMultiple(sql), true);
+      await this.#sendRequest((target) => target.executeMultiple(sql), mayCommit);
     } finally {
       this.#script = undefined;
       // These are SQLite's values, so they hold even if the script has ended the transaction and begun another.
       script.state?.settings.forEach((pragma, name) => this.#settings.set(name, pragma));
       if (this.#transaction) {
         this.#settings.delete("defer_foreign_keys");
+        this.#transactionError ??= script.state?.rollbackCause;
       }
     }
     const lostState = script.state?.lostState;

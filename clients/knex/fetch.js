@@ -1,6 +1,7 @@
 // The `fetch` of @libsql/client, which adds what that lacks: a timeout, pragmas that precede a
 // transaction, deadlines of writes, and SQLite's extended error codes.
 
+const { Deadline } = require("./deadline.js");
 const { sendWrite } = require("./write.js");
 
 const MAX_QUOTED_BODY_LENGTH = 200;
@@ -21,6 +22,15 @@ const SERVER_ERRORS = [
   "503 UNAVAILABLE",
 ];
 
+/** Node's `fetch` otherwise waits at most 300 s for a response. */
+const UNLIMITED_DISPATCHER = {
+  dispatch: (/** @type {object} */ options, /** @type {object} */ handler) =>
+    Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.1")).dispatch(
+      { ...options, headersTimeout: 0 },
+      handler,
+    ),
+};
+
 /**
  * @param {string} body
  * @returns {string | undefined}
@@ -38,16 +48,20 @@ function parseErrorCode(body) {
  * @returns {import("./write.js").Post}
  */
 function createPost(request) {
-  return async (url, addedHeaders, body, timeoutMs) => {
-    const response = await fetch(url, {
-      method: request.method,
-      headers: { ...Object.fromEntries(request.headers), ...addedHeaders },
-      body,
-      redirect: "manual",
-      signal: AbortSignal.timeout(Math.max(1, Math.ceil(timeoutMs))),
-    });
+  return async (url, addedHeaders, body, deadline, checkProgress) => {
+    const sendRequest = async (/** @type {AbortSignal} */ signal) => {
+      const response = await fetch(url, {
+        method: request.method,
+        headers: { ...Object.fromEntries(request.headers), ...addedHeaders },
+        body,
+        redirect: "manual",
+        signal,
+        ...(deadline.isRenewable ? { dispatcher: UNLIMITED_DISPATCHER } : {}),
+      });
+      return { response, text: await response.text() };
+    };
+    const { response, text } = await deadline.limitRequest(sendRequest, checkProgress);
     const { status, headers } = response;
-    const text = await response.text();
     const code = response.ok ? undefined : parseErrorCode(text);
     if (
       status >= 400 &&
@@ -71,13 +85,19 @@ function useExtendedCode(_key, value) {
 }
 
 /**
+ * @typedef {object} RequestTraits
+ * @property {boolean} mayCommit
+ * @property {boolean} hasSchemaChange Whether the request or its transaction has one.
+ */
+
+/**
  * @param {Request} request A Hrana pipeline.
  * @param {string[]} pragmas Statements that run first if the pipeline opens a stream.
  * @param {number} timeoutMs
- * @param {boolean} mayCommit
+ * @param {RequestTraits} traits
  * @returns {Promise<Response>}
  */
-async function fetchPipeline(request, pragmas, timeoutMs, mayCommit) {
+async function fetchPipeline(request, pragmas, timeoutMs, { mayCommit, hasSchemaChange }) {
   let body = await request.text();
   const pipeline = (pragmas.length > 0 || mayCommit) && JSON.parse(body);
   // The server refuses a pragma that only other pragmas follow before its stream closes.
@@ -88,9 +108,21 @@ async function fetchPipeline(request, pragmas, timeoutMs, mayCommit) {
   }
   const [post, url] = [createPost(request), new URL(request.url)];
   const isWholeStream = mayCommit && !pipeline.baton && pipeline.requests.at(-1).type === "close";
+  const deadline = new Deadline(timeoutMs, hasSchemaChange);
+  // A server or proxy that answers at all reports the loss of the tenant's owner by itself.
+  const sendPing = (/** @type {import("./write.js").RequestDeadline} */ deadline) =>
+    deadline.limitRequest(async (signal) => {
+      const response = await fetch(new URL("../v3", url), {
+        headers: request.headers,
+        redirect: "manual",
+        signal,
+      });
+      await response.text();
+      return response.ok;
+    });
   const { status, headers, text } = await (mayCommit
-    ? sendWrite(post, url, body, isWholeStream, timeoutMs)
-    : post(url, {}, body, timeoutMs));
+    ? sendWrite(post, url, body, isWholeStream, deadline)
+    : post(url, {}, body, deadline, sendPing));
   if (status !== 200 || (prefix.length === 0 && !text.includes('"extended_code"'))) {
     return new Response(text, { status, headers });
   }

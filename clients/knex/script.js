@@ -1,5 +1,6 @@
 // Reads the state that a script leaves in its stream, before the stream closes.
 
+const { PagefillError } = require("./error.js");
 const { SETTING_NAMES } = require("./statement.js");
 
 /** The query for the value of each setting. No pragma reads `case_sensitive_like`. */
@@ -16,21 +17,39 @@ const SILENT_OBJECT_QUERY = `SELECT min(name) FROM temp.sqlite_schema
  * @property {Map<string, string>} settings The statement that restores each setting.
  * @property {string} [lostSetting] Names a setting that could not be read, and so ends with the stream.
  * @property {string | undefined} lostState Describes state that cannot be restored.
+ * @property {InstanceType<typeof PagefillError>} [rollbackCause] Why the stream refused queries, and so got a ROLLBACK.
  */
 
 /**
- * Sends `request`, a pipeline with the script `sql`, with queries right after that.
- * @param {Request} request
+ * @typedef {object} Script
+ * @property {string} sql
+ * @property {string[]} settingNames The settings that it can change.
+ * @property {ScriptState} [state] Is also set if the script has failed midway.
+ */
+
+/**
  * @param {string} sql
+ * @param {boolean} isDeferralPending Whether `defer_foreign_keys` is on, which any transaction resets.
+ * @returns {string[]}
+ */
+function listSettingNames(sql, isDeferralPending) {
+  const text = sql.toLowerCase();
+  return SETTING_NAMES.filter(
+    (name) => text.includes(name) || (isDeferralPending && name === "defer_foreign_keys"),
+  );
+}
+
+/**
+ * Sends `request`, a pipeline with `script`, with queries right after that.
+ * @param {Request} request
+ * @param {Script} script
  * @param {(request: Request) => Promise<Response>} fetchPipeline
- * @param {(state: ScriptState) => void} setState Is also called if the script has failed midway.
  * @returns {Promise<Response>}
  */
-async function fetchScript(request, sql, fetchPipeline, setState) {
-  const text = sql.toLowerCase();
-  const settings = [...SETTING_QUERIES].filter(([name]) => text.includes(name));
+async function fetchScript(request, script, fetchPipeline) {
+  const settings = [...SETTING_QUERIES].filter(([name]) => script.settingNames.includes(name));
   const queries = settings.map(([, query]) => query);
-  if (text.includes("temp")) {
+  if (/temp/i.test(script.sql)) {
     queries.push(SILENT_OBJECT_QUERY);
   }
   const pipeline = queries.length > 0 ? JSON.parse(await request.clone().text()) : { requests: [] };
@@ -40,12 +59,15 @@ async function fetchScript(request, sql, fetchPipeline, setState) {
     return fetchPipeline(request);
   }
   const createRequest = (/** @type {string} */ sql) => ({ type: "execute", stmt: { sql } });
-  // After an error has rolled back the script's transaction, the server refuses queries until ROLLBACK.
-  const isStreamEnd = pipeline.requests.at(-1).type === "close";
-  const retryQueries = isStreamEnd ? ["ROLLBACK", ...settings.map(([, query]) => query)] : [];
+  // Once the script or its error has ended the stream's transaction, the server refuses queries until ROLLBACK.
+  const steps = [
+    { stmt: { sql: "SELECT 1", want_rows: false } },
+    { stmt: { sql: "ROLLBACK", want_rows: false }, condition: { type: "error", step: 0 } },
+  ];
   const requests = [
     { type: "get_autocommit" },
-    ...[...queries, ...retryQueries].map(createRequest),
+    { type: "batch", batch: { steps: settings.length > 0 ? steps : [] } },
+    ...queries.map(createRequest),
   ];
   pipeline.requests.splice(index + 1, 0, ...requests);
   const { url, method, headers } = request;
@@ -55,12 +77,14 @@ async function fetchScript(request, sql, fetchPipeline, setState) {
     return response;
   }
   const result = JSON.parse(await response.text());
-  const [status, ...results] = result.results.splice(index + 1, requests.length);
-  const retryResults = results.splice(queries.length).slice(1);
+  const [status, recovery, ...results] = result.results.splice(index + 1, requests.length);
   /** @type {ScriptState} */
   const state = { settings: new Map(), lostState: undefined };
-  for (const [position, first] of results.entries()) {
-    const { response, error } = (first.error && retryResults[position]) || first;
+  const refusal = recovery.error ?? recovery.response.result.step_errors[0];
+  if (refusal) {
+    state.rollbackCause = new PagefillError(refusal.code, refusal.message);
+  }
+  for (const [position, { response, error }] of results.entries()) {
     const [name] = settings[position] ?? [];
     const value = response?.result.rows[0][0].value;
     if (error) {
@@ -76,8 +100,8 @@ async function fetchScript(request, sql, fetchPipeline, setState) {
   if (status.response?.is_autocommit === false) {
     state.lostState = "an open transaction";
   }
-  setState(state);
+  script.state = state;
   return Response.json(result);
 }
 
-module.exports = { fetchScript };
+module.exports = { fetchScript, listSettingNames };

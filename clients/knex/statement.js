@@ -15,6 +15,10 @@ const PRAGMA_PATTERN = /^pragma (?:\w+ \. )?(\w+) [=(]/;
 /** Finds a pragma that sets `query_only` to anything but true. */
 const WRITE_ENABLING_PATTERN =
   /(?:^|; )pragma (?:\S+ \. )?query_only [=(] (?!(?:on|1|true|yes)(?: \))?(?: ;|$))/;
+const SCHEMA_CHANGE_PATTERN =
+  /(?:^|; )(?:alter|analyze|create(?! temp(?:orary)? )|drop|reindex|vacuum)\b/;
+/** Also finds the END of a trigger. */
+const TRANSACTION_END_PATTERN = /(?:^|; )(?:commit|end|release|rollback)\b/;
 /** The pragmas that the server applies to one stream. */
 const SETTING_NAMES = [
   "analysis_limit",
@@ -95,4 +99,30 @@ function disablesQueryOnly(sql) {
   return /query_only/i.test(sql) && WRITE_ENABLING_PATTERN.test(normalizeSql(sql));
 }
 
-module.exports = { SETTING_NAMES, classifyStatement, disablesQueryOnly, isControlStatement };
+/**
+ * @param {string} sql A statement or a script.
+ * @returns {boolean} Whether the servers give `sql` the timeout of a schema change.
+ */
+function hasSchemaChange(sql) {
+  return (
+    /\b(?:alter|analyze|create|drop|reindex|vacuum)\b/i.test(sql) &&
+    SCHEMA_CHANGE_PATTERN.test(normalizeSql(sql))
+  );
+}
+
+/**
+ * @param {string} script
+ * @returns {boolean}
+ */
+function mayEndTransaction(script) {
+  return TRANSACTION_END_PATTERN.test(normalizeSql(script));
+}
+
+module.exports = {
+  SETTING_NAMES,
+  classifyStatement,
+  disablesQueryOnly,
+  hasSchemaChange,
+  isControlStatement,
+  mayEndTransaction,
+};

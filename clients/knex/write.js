@@ -3,11 +3,14 @@
 
 const { randomUUID } = require("node:crypto");
 const timers = require("node:timers/promises");
+const { Deadline } = require("./deadline.js");
 const { isUnsentRequest } = require("./error.js");
 
 /**
+ * @typedef {InstanceType<typeof Deadline>} RequestDeadline
  * @typedef {{ status: number, headers: Headers, text: string, code?: string }} Reply
- * @typedef {(url: URL, headers: Record<string, string>, body: string, timeoutMs: number) => Promise<Reply>} Post
+ * @typedef {(url: URL, headers: Record<string, string>, body: string, deadline: RequestDeadline, checkProgress?: ProgressCheck) => Promise<Reply>} Post
+ * @typedef {(deadline: RequestDeadline) => Promise<boolean>} ProgressCheck
  * @typedef {{ timeMs: number, receivedAt: number, position: string | null, isProxy: boolean }} Origin
  */
 
@@ -42,11 +45,12 @@ function createRefusal(message) {
  * @param {URL} keyedUrl
  * @param {Record<string, string>} headers
  * @param {string} body
- * @param {number} deadline On the monotonic clock.
+ * @param {RequestDeadline} deadline
+ * @param {ProgressCheck} [checkProgress]
  * @returns {Promise<Reply>}
  */
-async function postKeyed(post, keyedUrl, headers, body, deadline) {
-  const reply = await post(keyedUrl, headers, body, deadline - performance.now());
+async function postKeyed(post, keyedUrl, headers, body, deadline, checkProgress) {
+  const reply = await post(keyedUrl, headers, body, deadline, checkProgress);
   const timeMs = Number(reply.headers.get("pagefill-time"));
   if (timeMs > 0) {
     if (origins.size >= MAX_ORIGIN_COUNT) {
@@ -62,7 +66,7 @@ async function postKeyed(post, keyedUrl, headers, body, deadline) {
 /**
  * @param {Post} post
  * @param {URL} keyedUrl
- * @param {number} deadline
+ * @param {RequestDeadline} deadline
  * @returns {Promise<Origin>}
  */
 async function fetchOrigin(post, keyedUrl, deadline) {
@@ -108,7 +112,7 @@ async function settleWrite(sendSettlement, expiresAt, cause) {
       return createRefusal(`the write was not applied: ${cause.message}`);
     }
     const isObsolete = reply?.headers.get("pagefill-key-refused") === "obsolete";
-    if (isObsolete || reply?.code === "TENANT_NOT_FOUND") {
+    if (isObsolete || reply?.headers.has("pagefill-final") || reply?.code === "TENANT_NOT_FOUND") {
       break;
     }
     await timers.setTimeout(RETRY_DELAY_MS);
@@ -122,26 +126,41 @@ async function settleWrite(sendSettlement, expiresAt, cause) {
  * @param {URL} keyedUrl
  * @param {string} body
  * @param {Origin} origin
- * @param {number} deadline
+ * @param {RequestDeadline} deadline
  * @returns {Promise<Reply>}
  */
 async function sendWithKey(post, keyedUrl, body, origin, deadline) {
   const key = randomUUID();
-  const times = `time=${convertTime(origin, performance.now())}; deadline=${convertTime(origin, deadline)}`;
+  const times = `time=${convertTime(origin, performance.now())}; deadline=${convertTime(origin, deadline.time)}`;
   const parameters = origin.position ? `${times}; position=${origin.position}` : times;
-  const sendCopy = (/** @type {string} */ attempt, /** @type {number} */ end) => {
+  /** @type {(attempt: string, deadline: RequestDeadline, checkProgress?: ProgressCheck) => Promise<Reply>} */
+  const sendCopy = (attempt, deadline, checkProgress) => {
     /** @type {Record<string, string>} */
     const headers = { "idempotency-key": key, "pagefill-attempt": `${attempt}; ${parameters}` };
     // Without this header, a proxy applies its ordinary timeout even to a schema change.
     if (origin.isProxy) {
-      headers["pagefill-timeout-ms"] = String(Math.max(1, Math.ceil(end - performance.now())));
+      headers["pagefill-timeout-ms"] = String(
+        Math.max(1, Math.ceil(deadline.maxTime - performance.now())),
+      );
     }
-    return postKeyed(post, keyedUrl, headers, body, end);
+    return postKeyed(post, keyedUrl, headers, body, deadline, checkProgress);
   };
-  const expiresAt = deadline + KEYED_MARGIN_MS;
-  const settle = (/** @type {Error} */ cause) =>
-    settleWrite(() => sendCopy("settle", expiresAt), expiresAt, cause);
-  return sendCopy("first", deadline).then(
+  // A renewal names only the present deadline, which a settlement waits out. Its success then moves that.
+  /** @type {ProgressCheck} */
+  const sendRenewal = async (renewalDeadline) => {
+    const renewal = JSON.stringify({ deadline_ms: convertTime(origin, deadline.time) });
+    const url = new URL("renewal", keyedUrl);
+    return (await post(url, { "idempotency-key": key }, renewal, renewalDeadline)).status === 204;
+  };
+  const settle = (/** @type {Error} */ cause) => {
+    const settlementDeadline = new Deadline(deadline.time + KEYED_MARGIN_MS - performance.now());
+    return settleWrite(
+      () => sendCopy("settle", settlementDeadline),
+      settlementDeadline.time,
+      cause,
+    );
+  };
+  return sendCopy("first", deadline, sendRenewal).then(
     (reply) =>
       reply.code === "OUTCOME_UNKNOWN" && !reply.headers.has("pagefill-key-refused")
         ? settle(new Error(JSON.parse(reply.text).message))
@@ -157,16 +176,16 @@ async function sendWithKey(post, keyedUrl, body, origin, deadline) {
  * @param {URL} url
  * @param {string} body
  * @param {Origin} origin
- * @param {number} deadline
+ * @param {RequestDeadline} deadline
  * @returns {Promise<Reply>}
  */
 async function sendWithDeadline(post, url, body, origin, deadline) {
-  const headers = { "pagefill-deadline": String(convertTime(origin, deadline)) };
+  const headers = { "pagefill-deadline": String(convertTime(origin, deadline.time)) };
   try {
-    return await post(url, headers, body, deadline - performance.now());
+    return await post(url, headers, body, deadline);
   } catch (error) {
     if (!isUnsentRequest(error)) {
-      await timers.setTimeout(deadline + UNKEYED_MARGIN_MS - performance.now());
+      await timers.setTimeout(deadline.time + UNKEYED_MARGIN_MS - performance.now());
     }
     throw error;
   }
@@ -177,11 +196,10 @@ async function sendWithDeadline(post, url, body, origin, deadline) {
  * @param {URL} url Of the pipeline endpoint.
  * @param {string} body
  * @param {boolean} isWholeStream Whether the pipeline opens and closes its stream.
- * @param {number} timeoutMs
+ * @param {RequestDeadline} deadline
  * @returns {Promise<Reply>} It rejects only if the outcome is unknown, or the request has not left.
  */
-async function sendWrite(post, url, body, isWholeStream, timeoutMs) {
-  const deadline = performance.now() + timeoutMs;
+async function sendWrite(post, url, body, isWholeStream, deadline) {
   const keyedUrl = new URL("../v3/keyed/pipeline", url);
   for (let keyCount = 1; ; keyCount++) {
     const origin = await fetchOrigin(post, keyedUrl, deadline).catch((error) => error.message);

@@ -186,6 +186,19 @@ test("an unknown outcome is reported once no copy of the write can commit", asyn
   await assertStoredNames();
 });
 
+test("a script's rollback keeps later statements from committing", async () => {
+  await database.raw("begin");
+  const connection = await database.client.acquireConnection();
+  const script =
+    "pragma recursive_triggers = on; insert or rollback into t (name) values ('a'), ('a')";
+  await assert.rejects(connection.exec(script), /UNIQUE/);
+  await database.client.releaseConnection(connection);
+  await assert.rejects(insertRow(database, "refused"), { code: "TRANSACTION_ABORTED" });
+  await assert.rejects(database.raw("commit"), { code: "TRANSACTION_ABORTED" });
+  await database.raw("rollback");
+  await assertStoredNames();
+});
+
 test("a write to a silent server or a closed port is not sent", async (context) => {
   const server = createServer((socket) => context.after(() => socket.destroy())).listen(
     0,

@@ -245,7 +245,18 @@ testParity("the pragmas of a script outlast it", async (database, record) => {
       await record(database.raw(`pragma ${name}`));
     }
   }
+  await database.raw("begin");
+  await record(
+    runScript(
+      database,
+      "pragma case_sensitive_like = 0; insert or rollback into parent (id) values (1)",
+    ),
+  );
+  // On a file, the transaction has ended.
+  await database.raw("rollback").catch(() => {});
+  await record(database.raw("select 'a' like 'A' as is_match"));
   await database.raw("pragma defer_foreign_keys = on");
+  await runScript(database, "select 1; select 2");
   for (const id of [8, 9]) {
     await record(
       database.transaction(async (transaction) => {
@@ -296,10 +307,10 @@ test("what differs from a file is exact or an error", async (context) => {
     await assert.rejects(runScript(database, sql), { code: "STREAM_STATE_DISCARDED" });
   }
   await database.raw("begin");
-  await assert.rejects(runScript(database, "commit; pragma foreign_keys = 0"), {
-    code: "STREAM_STATE_DISCARDED",
-  });
+  await runScript(database, "commit; pragma recursive_triggers = 1");
+  await assert.rejects(database("parent").delete(), { code: "TRANSACTION_CLOSED" });
   await database.raw("rollback");
+  assert.deepEqual(await database.raw("pragma recursive_triggers"), [{ recursive_triggers: 1 }]);
   await assert.rejects(database.raw("-- empty"), { code: "SQL_NO_STATEMENT" });
   await assert.rejects(database.raw("[".repeat(1_000_000)), { code: "SQLITE_ERROR" });
   for (const sql of ["pragma defer_foreign_keys", "pragma journal_mode = wal", "vacuum"]) {
