@@ -23,6 +23,8 @@ const CLIENT_NAME: &str = concat!("pagefill-python/", env!("CARGO_PKG_VERSION"))
 const CHUNK_BYTES: u64 = 16 << 20;
 /// Sends the rows of a slow iterator before the server expires the idle transaction.
 const CHUNK_DURATION: Duration = Duration::from_secs(1);
+/// The conversion of this many values takes about 50 ms.
+const MIN_LARGE_VALUE_COUNT: usize = 1_000_000;
 
 #[derive(Clone, Copy)]
 struct Status {
@@ -306,7 +308,10 @@ impl Connection {
             if let (Err(error), true) = (&result, has_begun) {
                 undo_implicit_begin(core, &sql, error).await;
             }
-            result.map(Output::Result)
+            let result = result?;
+            let is_large = result.rows.len() * result.columns.len() >= MIN_LARGE_VALUE_COUNT;
+            let heartbeats = is_large.then(|| core.start_receipt_heartbeats()).flatten();
+            Ok(Output::Result(result, heartbeats))
         })
     }
 

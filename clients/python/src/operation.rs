@@ -7,10 +7,11 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use pagefill_client::QueryResult;
+use pagefill_client::{Heartbeats, QueryResult};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
@@ -27,7 +28,8 @@ thread_local! {
 
 pub enum Output {
     None,
-    Result(QueryResult),
+    /// The heartbeats keep its transaction from expiring during the conversion.
+    Result(QueryResult, Option<Heartbeats>),
     /// The result of some parameter sets, their number, and whether the iterator is exhausted.
     Chunk(QueryResult, usize, PyResult<bool>),
     Closed,
@@ -39,7 +41,7 @@ pub type Operation = Pin<Box<dyn Future<Output = Outcome> + Send>>;
 fn convert_outcome(py: Python<'_>, outcome: Outcome) -> PyResult<Py<PyAny>> {
     match outcome.map_err(|error| convert_error(py, &error))? {
         Output::None => Ok(py.None()),
-        Output::Result(result) => convert_result(py, result),
+        Output::Result(result, _heartbeats) => convert_result(py, result),
         Output::Chunk(result, set_count, is_last) => {
             (convert_result(py, result)?, set_count, is_last?).into_py_any(py)
         }
@@ -79,8 +81,17 @@ pub fn run_blocking(
 ) -> PyResult<Py<PyAny>> {
     loop {
         let slice = async { timeout(SIGNAL_CHECK_INTERVAL, &mut operation).await };
-        if let Ok(outcome) = block_on(py, runtime, slice) {
-            return convert_outcome(py, outcome);
+        match block_on(py, runtime, slice) {
+            Ok(outcome @ Ok(Output::Result(_, Some(_)))) => {
+                return std::thread::scope(|scope| {
+                    // Only `block_on` runs the heartbeats' task.
+                    let (_sender, receiver) = oneshot::channel::<()>();
+                    scope.spawn(|| runtime.block_on(receiver));
+                    convert_outcome(py, outcome)
+                });
+            }
+            Ok(outcome) => return convert_outcome(py, outcome),
+            Err(_) => {}
         }
         run_paused(connection_id, || py.check_signals())?;
     }

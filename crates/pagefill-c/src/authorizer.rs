@@ -4,7 +4,9 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::hash::{BuildHasher, RandomState};
 use std::ptr;
+use std::sync::LazyLock;
 
 use libsqlite3_sys as ffi;
 use pagefill_client::{Row, Statement, Value};
@@ -44,8 +46,12 @@ const SCHEMA_SQL: &str = "
             ('idx'), ('node'), ('parent'), ('rowid'), ('segdir'), ('segments'), ('stat'))) THEN 3
         ELSE 0 END AS stage
     FROM objects WHERE sql LIKE 'CREATE %' ORDER BY is_temporary, stage, position";
-/// An invalid JSON path, which the error of a failed guard quotes.
-const STALE_SCHEMA_MARKER: &str = "pagefill: the schema changed after the authorization";
+/// An invalid JSON path, which the error of a failed guard quotes. Its number is random, so that no
+/// statement of a script can raise that error and have its predecessors repeated.
+static STALE_SCHEMA_MARKER: LazyLock<String> = LazyLock::new(|| {
+    let number = RandomState::new().hash_one(());
+    format!("pagefill: the schema changed after the authorization ({number:x})")
+});
 /// Ends the statements by which a dump edits the schema table.
 const DUMP_COMMENT: &str = " /* dump */";
 
@@ -117,9 +123,33 @@ unsafe extern "C" fn skip_call(
 }
 unsafe extern "C" fn skip_result(_: *mut ffi::sqlite3_context) {}
 
-/// Returns whether `error` is that of [`Authorizer::create_guard`]'s query.
+/// A query that fails unless the tenant has the schema of an authorization.
+pub struct Guard {
+    version: String,
+}
+
+impl Guard {
+    fn format_query(version: &str, marker: &str) -> String {
+        format!("SELECT json_extract('0', iif(({VERSION_SQL}) = {version}, '$', {marker}))")
+    }
+
+    pub fn to_statement(&self) -> Statement {
+        let arguments = [&self.version, &STALE_SCHEMA_MARKER].map(|value| Value::Text {
+            value: value.clone(),
+        });
+        Statement::new(&Self::format_query("?", "?"), arguments.to_vec())
+    }
+
+    pub fn prepend_to(&self, script: &str) -> String {
+        let [version, marker] = [&self.version, &STALE_SCHEMA_MARKER]
+            .map(|text| format!("'{}'", text.replace('\'', "''")));
+        format!("{};{script}", Self::format_query(&version, &marker))
+    }
+}
+
+/// Returns whether `error` is that of a [`Guard`].
 pub fn is_stale_schema(error: &Error) -> bool {
-    error.get_message().contains(STALE_SCHEMA_MARKER)
+    error.get_message().contains(&*STALE_SCHEMA_MARKER)
 }
 
 /// Returns a statement of stock SQLite with the actions of `statement`, which can be in the server's dialect.
@@ -163,14 +193,9 @@ impl Authorizer {
         self.version.is_some()
     }
 
-    /// Returns a query that fails unless the tenant has the schema of the copy.
-    pub fn create_guard(&self) -> Statement {
+    pub fn create_guard(&self) -> Guard {
         let version = self.version.clone().unwrap_or_default();
-        let path = format!("iif(({VERSION_SQL}) = ?, '$', '{STALE_SCHEMA_MARKER}')");
-        Statement::new(
-            &format!("SELECT json_extract('0', {path})"),
-            vec![Value::Text { value: version }],
-        )
+        Guard { version }
     }
 
     /// Copies the schema again if it has changed, and returns whether it has. `query` runs SQL on the tenant.
@@ -322,7 +347,7 @@ impl Authorizer {
         // SAFETY: the database is open, and only `forward_action` uses `self` during the compilation.
         unsafe {
             ffi::sqlite3_set_authorizer(database, Some(forward_action), ptr::from_mut(self).cast());
-            let result = prepare_statement(database, &translate_statement(statement));
+            let result = prepare_statement(database, &*translate_statement(statement));
             ffi::sqlite3_set_authorizer(database, None, ptr::null_mut());
             ffi::sqlite3_finalize(result?);
         }

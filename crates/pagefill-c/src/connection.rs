@@ -13,7 +13,7 @@ use pagefill_hrana::lexer::{
 };
 use pagefill_hrana::pragma::PragmaKind;
 
-use crate::authorizer::{Authorizer, is_stale_schema};
+use crate::authorizer::{Authorizer, Guard, is_stale_schema};
 use crate::definitions::Definitions;
 use crate::error::{Error, Result};
 use crate::executor::Executor;
@@ -22,12 +22,13 @@ use crate::handlers::{Handlers, RequestTraits};
 use crate::location::{Location, check_link_file};
 use crate::options::Options;
 use crate::quoting::{requote_names, restore_names};
+use crate::raw_sql::report_invalid_sql;
 
 const MAX_DESCRIPTION_COUNT: usize = 2048;
 /// Longer statements are rarely repeated.
 const MAX_CACHED_SQL_BYTES: usize = 16 << 10;
 /// SQLite's `SQLITE_MAX_SCHEMA_RETRY`.
-const MAX_SCHEMA_RETRY_COUNT: usize = 50;
+pub const MAX_SCHEMA_RETRY_COUNT: usize = 50;
 pub const COMMIT_HOOK: &str = "a commit hook";
 
 pub struct Connection {
@@ -59,6 +60,18 @@ pub struct Connection {
     authorizer_count: u64,
     /// The error of the COMMIT that has ended a lost transaction, until a ROLLBACK or the next transaction.
     commit_error: Option<Error>,
+}
+
+pub struct ScriptAuthorization {
+    pub statement_count: usize,
+    /// Must precede the statements in their request.
+    pub guard: Option<Guard>,
+    /// That of the next statement.
+    pub error: Option<Error>,
+}
+
+pub fn report_changed_schema() -> Error {
+    Error::new(ffi::SQLITE_SCHEMA, "database schema has changed")
 }
 
 fn may_wait_for_lock(kind: StatementKind) -> bool {
@@ -150,30 +163,59 @@ impl Connection {
         }
     }
 
-    /// Authorizes the leading `statements` that can share one request. Returns their number, and the
-    /// error of the next if it has one.
-    pub fn authorize_script(&mut self, statements: &[ParsedStatement]) -> (usize, Result<()>) {
+    /// Returns whether the authorization of `statement` would not hold in a script's request. Only a
+    /// transaction or the write lock keeps the schema from changing between two of its statements.
+    pub fn needs_own_guard(&self, statement: &ParsedStatement) -> bool {
+        self.authorizer.is_some()
+            && uses_schema(statement.kind)
+            && !self.is_in_transaction()
+            && !self.remote.takes_write_lock(statement.sql)
+    }
+
+    /// Authorizes the leading `statements` that can share one request. The first must not [`Self::needs_own_guard`].
+    pub fn authorize_script(&mut self, statements: &[ParsedStatement]) -> ScriptAuthorization {
+        let mut authorization = ScriptAuthorization {
+            statement_count: statements.len(),
+            guard: None,
+            error: None,
+        };
         if self.authorizer.is_none() {
-            return (statements.len(), Ok(()));
+            return authorization;
         }
-        let mut has_current_schema = false;
+        let (is_in_transaction, mut has_current_schema) = (self.is_in_transaction(), false);
         for (index, statement) in statements.iter().enumerate() {
+            authorization.statement_count = index;
+            let mut guard = None;
             if !has_current_schema && uses_schema(statement.kind) {
-                if let Err(error) = self.refresh_schema() {
-                    return (index, Err(error));
+                if self.needs_own_guard(statement) {
+                    break;
                 }
+                if let Err(error) = self.refresh_schema() {
+                    authorization.error = Some(error);
+                    break;
+                }
+                guard = (self.authorizer.as_ref().filter(|_| !is_in_transaction))
+                    .map(Authorizer::create_guard);
                 has_current_schema = true;
             }
             if let Err(error) = self.authorize_locally(statement) {
-                return (index, Err(error));
+                authorization.error = Some(error);
+                break;
             }
+            authorization.statement_count = index + 1;
+            authorization.guard = authorization.guard.or(guard);
             self.authorizer_count += u64::from(statement.kind == StatementKind::SchemaWrite);
+            // The next statement can see a newer schema than the transaction's snapshot.
+            let may_end_snapshot = is_in_transaction
+                && matches!(statement.kind, StatementKind::End | StatementKind::Release);
             let apply = |authorizer: &mut Authorizer| authorizer.apply_statement(statement);
-            if index + 1 < statements.len() && !self.authorizer.as_mut().is_some_and(apply) {
-                return (index + 1, Ok(()));
+            if may_end_snapshot
+                || (index + 1 < statements.len() && !self.authorizer.as_mut().is_some_and(apply))
+            {
+                break;
             }
         }
-        (statements.len(), Ok(()))
+        authorization
     }
 
     /// Runs `statement` if the authorizer permits it on the current schema. `authorizer_count` is
@@ -187,13 +229,7 @@ impl Connection {
         if self.authorizer.is_none() {
             return self.execute_statement(statement, arguments, None);
         }
-        let has_guard = matches!(
-            statement.kind,
-            StatementKind::Read | StatementKind::RowWrite
-        );
-        if !has_guard && uses_schema(statement.kind) {
-            self.refresh_schema()?;
-        }
+        let has_guard = uses_schema(statement.kind) && statement.kind != StatementKind::Vacuum;
         for _ in 0..MAX_SCHEMA_RETRY_COUNT {
             if *authorizer_count != Some(self.authorizer_count) {
                 self.authorize_statement(statement)?;
@@ -202,15 +238,11 @@ impl Connection {
             let guard =
                 (self.authorizer.as_ref().filter(|_| has_guard)).map(Authorizer::create_guard);
             match self.execute_statement(statement, arguments.clone(), guard) {
-                // The statement's own error can quote the same text, and then the schema is unchanged.
-                Err(error) if is_stale_schema(&error) && self.refresh_schema()? => {}
+                Err(error) if is_stale_schema(&error) => _ = self.refresh_schema()?,
                 result => return result,
             }
         }
-        Err(Error::new(
-            ffi::SQLITE_SCHEMA,
-            "database schema has changed",
-        ))
+        Err(report_changed_schema())
     }
 
     /// Returns the description, and whether it is new. Otherwise its columns may be outdated.
@@ -252,6 +284,24 @@ impl Connection {
         Ok(description)
     }
 
+    /// A cast reads a blob in the database's encoding, so only that has literals that are not UTF-8.
+    pub fn check_utf8_encoding(&mut self) -> Result<()> {
+        self.check_process()?;
+        let result = self
+            .executor
+            .block_on(self.remote.execute("PRAGMA encoding", ()))?;
+        match result
+            .rows
+            .first()
+            .map(|row| row.get::<String>(0))
+            .transpose()?
+            .as_deref()
+        {
+            Some("UTF-8") => Ok(()),
+            _ => Err(report_invalid_sql("a UTF-16 database")),
+        }
+    }
+
     /// Returns the text that compiles only if `statement` does under the connection's options.
     /// As in SQLite, a read-only connection takes no write lock.
     fn get_checked_sql<'a>(&self, statement: &ParsedStatement<'a>) -> Cow<'a, str> {
@@ -275,7 +325,7 @@ impl Connection {
         &mut self,
         statement: &ParsedStatement,
         arguments: Vec<Value>,
-        guard: Option<Statement>,
+        guard: Option<Guard>,
     ) -> Result<QueryResult> {
         let is_end = statement.kind == StatementKind::End;
         if self.is_in_transaction() {
@@ -304,7 +354,7 @@ impl Connection {
         &mut self,
         statement: &ParsedStatement,
         arguments: Vec<Value>,
-        guard: Option<Statement>,
+        guard: Option<Guard>,
     ) -> Result<QueryResult> {
         let (kind, mut sql) = (statement.kind, self.get_checked_sql(statement));
         // The schema keeps the text of a definition, so that is only checked in the other form.
@@ -314,16 +364,16 @@ impl Connection {
         }
         self.start_statement(statement)?;
         let traits = RequestTraits {
-            // SQLITE_INTERRUPT promises that nothing was applied, so a possible commit is awaited.
-            is_interruptible: kind == StatementKind::Read
-                || (self.is_in_transaction() && kind.is_write()),
+            is_interruptible: self.is_interruptible(kind),
             may_wait_for_lock: may_wait_for_lock(kind) && !self.is_read_only,
         };
         let request = async {
             match guard {
                 Some(guard) => {
                     let statement = Statement::new(&sql, arguments);
-                    self.remote.execute_with_guard(guard, statement).await
+                    self.remote
+                        .execute_with_guard(guard.to_statement(), statement)
+                        .await
                 }
                 None => self.remote.execute(&sql, arguments).await,
             }
@@ -356,7 +406,7 @@ impl Connection {
     }
 
     /// Runs statements until one fails, in one request. None of them may [`Self::needs_preparation`].
-    pub fn execute_script(&mut self, sql: &str) -> Result<()> {
+    pub fn execute_script(&mut self, sql: &str, guard: Option<Guard>) -> Result<()> {
         let statements = Vec::from_iter(parse_statements(sql));
         for statement in &statements {
             self.start_statement(statement)?;
@@ -369,8 +419,12 @@ impl Connection {
                 .map(|statement| self.get_checked_sql(statement));
             sql = Vec::from_iter(texts).join("\n;").into();
         }
+        if let Some(guard) = guard {
+            sql = guard.prepend_to(&sql).into();
+        }
         let traits = RequestTraits {
-            is_interruptible: false,
+            is_interruptible: (statements.iter())
+                .all(|statement| self.is_interruptible(statement.kind)),
             may_wait_for_lock: (statements.iter())
                 .any(|statement| may_wait_for_lock(statement.kind)),
         };
@@ -381,6 +435,12 @@ impl Connection {
         self.copy_settings(statements);
         self.finish_request();
         result
+    }
+
+    /// SQLITE_INTERRUPT promises that nothing was applied, so a request that can commit is awaited. So is
+    /// one that can change a setting or begin a transaction, which would be lost with its response.
+    fn is_interruptible(&self, kind: StatementKind) -> bool {
+        kind == StatementKind::Read || (self.is_in_transaction() && kind.is_write())
     }
 
     fn finish_request(&mut self) {

@@ -187,7 +187,7 @@ intercept! {
         })
     }
     fn sqlite3_sql(handle: Stmt) -> Text {
-        with_statement(handle, |statement, _| statement.sql.as_ptr())
+        with_statement(handle, |statement, _| statement.original_sql.as_ref().unwrap_or(&statement.sql).as_ptr())
     }
     fn sqlite3_expanded_sql(handle: Stmt) -> Text {
         with_statement(handle, |statement, _| statement.expand_sql().cast_const())

@@ -1,17 +1,19 @@
 //! Attaches a tenant's connection and statements to the handle that the program has.
 
+use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::{ptr, slice};
 
 use libsqlite3_sys as ffi;
-use pagefill_hrana::lexer::{StatementKind, parse_statements};
+use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
 use pagefill_hrana::pragma::PragmaKind;
 
 use crate::connection::Connection;
 use crate::error::{Error, Result};
 use crate::location::Location;
+use crate::raw_sql::{check_column_names, mask_invalid_bytes, rewrite_literals};
 use crate::statement::Statement;
 
 const CLIENT_DATA_KEY: &CStr = c"pagefill";
@@ -221,29 +223,41 @@ unsafe extern "C" fn deny_all_access(
 }
 
 /// Returns the text that ends at its terminator, or after `length` bytes unless that is negative.
-pub unsafe fn read_sql<'a>(sql: *const c_char, length: c_int) -> Result<&'a str> {
+pub unsafe fn read_sql<'a>(sql: *const c_char, length: c_int) -> &'a [u8] {
     if sql.is_null() {
-        return Ok("");
+        return &[];
     }
     // SAFETY: `strnlen` stops at either end.
-    let bytes = unsafe {
+    unsafe {
         let max_length = usize::try_from(length).unwrap_or(isize::MAX as usize);
         slice::from_raw_parts(sql.cast(), libc::strnlen(sql, max_length))
-    };
-    str::from_utf8(bytes)
-        .map_err(|error| Error::new(ffi::SQLITE_ERROR, format!("the SQL is not UTF-8: {error}")))
+    }
 }
 
 impl Tenant {
-    /// Prepares the first statement of `sql`. Returns its handle, which is null if there is none,
+    /// Prepares the first statement of `bytes`. Returns its handle, which is null if there is none,
     /// and the offset of the rest.
-    pub fn prepare_statement(&mut self, sql: &str) -> Result<(*mut ffi::sqlite3_stmt, usize)> {
-        let Some(parsed) = parse_statements(sql).next() else {
+    pub fn prepare_statement(&mut self, bytes: &[u8]) -> Result<(*mut ffi::sqlite3_stmt, usize)> {
+        let sql = mask_invalid_bytes(bytes);
+        let Some(parsed) = parse_statements(&sql).next() else {
             return Ok((ptr::null_mut(), sql.len()));
         };
         let start = parsed.sql.as_ptr().addr() - sql.as_ptr().addr();
         let end = sql.len().min(start + parsed.sql.len() + ";".len());
+        let original = &bytes[start..start + parsed.sql.len()];
+        let rewritten_sql = (original != parsed.sql.as_bytes())
+            .then(|| {
+                let sql = rewrite_literals(original)?;
+                self.connection.check_utf8_encoding().map(|()| sql)
+            })
+            .transpose()?;
+        let parsed = rewritten_sql
+            .as_deref()
+            .map_or(parsed, ParsedStatement::new);
         let (description, is_current) = self.connection.describe_statement(&parsed)?;
+        if rewritten_sql.is_some() {
+            check_column_names(&description.columns)?;
+        }
         self.connection.authorize_statement(&parsed)?;
         // SQLite applies a setting when it prepares the pragma, and some programs never step it.
         if let StatementKind::Pragma {
@@ -254,9 +268,13 @@ impl Tenant {
             self.connection
                 .execute_statement(&parsed, Vec::new(), None)?;
         }
+        let executed_sql = rewritten_sql.as_deref().unwrap_or(&sql[..end]);
         // SAFETY: both databases are open until the tenant is dropped.
-        let mut statement =
-            unsafe { Statement::new(self.database, self.row_database, &sql[..end], &description) }?;
+        let mut statement = unsafe {
+            Statement::new(self.database, self.row_database, executed_sql, &description)
+        }?;
+        statement.original_sql =
+            matches!(sql, Cow::Owned(_)).then(|| CString::new(&bytes[..end]).unwrap_or_default());
         statement.has_current_columns = is_current;
         statement.authorizer_count = Some(self.connection.get_authorizer_count());
         let handle = statement.handle;
@@ -272,7 +290,7 @@ impl Tenant {
     ) -> c_int {
         // SAFETY: the pointers are those of `sqlite3_prepare`, and the offset is within `sql`.
         unsafe {
-            let result = read_sql(sql, length).and_then(|text| self.prepare_statement(text));
+            let result = self.prepare_statement(read_sql(sql, length));
             self.report_prepared(result, sql, output, tail)
         }
     }
@@ -286,7 +304,7 @@ impl Tenant {
         // SAFETY: the pointers are those of `sqlite3_prepare16`, and the offset is within `sql`.
         unsafe {
             let text = decode_utf16(sql, byte_count);
-            let result = (self.prepare_statement(&text))
+            let result = (self.prepare_statement(text.as_bytes()))
                 .map(|(handle, offset)| (handle, text[..offset].encode_utf16().count()));
             self.report_prepared(result, sql, output, tail)
         }

@@ -19,6 +19,7 @@ mod handlers;
 mod location;
 mod options;
 mod quoting;
+mod raw_sql;
 mod rows;
 mod script;
 mod statement;

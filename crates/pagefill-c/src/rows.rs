@@ -11,8 +11,9 @@ use crate::error::{Error, Result};
 /// Calls `sqlite3_prepare_v2`. Within `with_tenant`, the statement is local.
 pub unsafe fn prepare_statement(
     database: *mut ffi::sqlite3,
-    sql: &str,
+    sql: impl AsRef<[u8]>,
 ) -> Result<*mut ffi::sqlite3_stmt> {
+    let sql = sql.as_ref();
     let (mut statement, length) = (ptr::null_mut(), sql.len() as c_int);
     // SAFETY: `database` is open, and `length` bytes are readable.
     unsafe {

@@ -1,14 +1,19 @@
 //! `sqlite3_exec` on a tenant.
 
+use std::borrow::Cow;
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys as ffi;
 use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
 
-use crate::connection::Connection;
+use crate::authorizer::is_stale_schema;
+use crate::connection::{
+    Connection, MAX_SCHEMA_RETRY_COUNT, ScriptAuthorization, report_changed_schema,
+};
 use crate::error::{Error, Result};
 use crate::handle::{read_sql, report_result, with_tenant};
+use crate::raw_sql::mask_invalid_bytes;
 
 pub type RowCallback =
     unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut *mut c_char) -> c_int;
@@ -24,16 +29,18 @@ pub unsafe fn execute_script(
     unsafe {
         let mutex = ffi::sqlite3_db_mutex(database);
         ffi::sqlite3_mutex_enter(mutex);
-        let result = read_sql(sql, -1).and_then(|sql| {
-            let needs_steps = with_tenant(database, |tenant| {
-                let needs_preparation = |statement| tenant.connection.needs_preparation(&statement);
-                callback.is_some() || parse_statements(sql).any(needs_preparation)
-            });
-            match needs_steps {
-                Some(true) => step_statements(database, sql, callback, context),
-                _ => execute_without_rows(database, sql),
-            }
+        let bytes = read_sql(sql, -1);
+        let sql = mask_invalid_bytes(bytes);
+        let needs_steps = with_tenant(database, |tenant| {
+            let needs_preparation = |statement| tenant.connection.needs_preparation(&statement);
+            callback.is_some()
+                || matches!(sql, Cow::Owned(_))
+                || parse_statements(&sql).any(needs_preparation)
         });
+        let result = match needs_steps {
+            Some(true) => step_statements(database, (&sql, bytes), callback, context),
+            _ => execute_without_rows(database, &sql),
+        };
         let code = report_result(database, result.map(|()| ffi::SQLITE_OK));
         if let Some(message) = message.as_mut() {
             *message = match code {
@@ -81,18 +88,41 @@ fn execute_batches(
         true => error.after_possible_commit(),
         false => error,
     };
+    let mut retry_count = 0;
     while let Some(first) = statements.first() {
-        let (statement_count, authorization) = connection.authorize_script(statements);
+        let needs_own_guard = connection.needs_own_guard(first);
+        let ScriptAuthorization {
+            statement_count,
+            guard,
+            error,
+        } = match needs_own_guard {
+            true => ScriptAuthorization {
+                statement_count: 1,
+                guard: None,
+                error: None,
+            },
+            false => connection.authorize_script(statements),
+        };
         let (batch, rest) = statements.split_at(statement_count);
         let batch_sql = &sql[get_offset(first)..rest.first().map_or(sql.len(), get_offset)];
         let mut is_autocommit = !connection.is_in_transaction();
         let result = match batch {
             [] => Ok(()),
-            [statement] if runs_alone(statement) => connection
-                .execute_statement(statement, Vec::new(), None)
+            [statement] if needs_own_guard => connection
+                .execute_authorized_statement(statement, Vec::new(), &mut None)
                 .map(drop),
-            _ => connection.execute_script(batch_sql),
+            [statement] if runs_alone(statement) => connection
+                .execute_statement(statement, Vec::new(), guard)
+                .map(drop),
+            _ => connection.execute_script(batch_sql, guard),
         };
+        if result.as_ref().is_err_and(is_stale_schema) {
+            retry_count += 1;
+            if retry_count < MAX_SCHEMA_RETRY_COUNT {
+                continue;
+            }
+            return Err(mark_error(report_changed_schema(), may_have_committed));
+        }
         result.map_err(|error| mark_error(error, may_have_committed))?;
         for statement in batch {
             let kind = statement.kind;
@@ -101,8 +131,10 @@ fn execute_batches(
             has_write = (has_write || kind.is_write()) && !statement.is_full_rollback();
             may_have_committed |= has_write && is_autocommit;
         }
-        authorization.map_err(|error| mark_error(error, may_have_committed))?;
-        statements = rest;
+        if let Some(error) = error {
+            return Err(mark_error(error, may_have_committed));
+        }
+        (statements, retry_count) = (rest, 0);
     }
     Ok(())
 }
@@ -121,9 +153,10 @@ unsafe fn clear_interrupt(database: *mut ffi::sqlite3) -> Result<()> {
     }
 }
 
+/// `sql` is the masked text of `bytes`.
 unsafe fn step_statements(
     database: *mut ffi::sqlite3,
-    sql: &str,
+    (sql, bytes): (&str, &[u8]),
     callback: Option<RowCallback>,
     context: *mut c_void,
 ) -> Result<()> {
@@ -131,8 +164,10 @@ unsafe fn step_statements(
     let is_autocommit = || unsafe { ffi::sqlite3_get_autocommit(database) } != 0;
     let (mut has_write, mut has_committed) = (!is_autocommit(), false);
     for statement in parse_statements(sql) {
+        let offset = statement.sql.as_ptr().addr() - sql.as_ptr().addr();
+        let original = &bytes[offset..offset + statement.sql.len()];
         // SAFETY: as above.
-        match unsafe { report_rows(database, statement.sql, callback, context) } {
+        match unsafe { report_rows(database, original, callback, context) } {
             Err(error) if has_committed => return Err(error.after_possible_commit()),
             result => result?,
         }
@@ -144,7 +179,7 @@ unsafe fn step_statements(
 
 unsafe fn report_rows(
     database: *mut ffi::sqlite3,
-    sql: &str,
+    sql: &[u8],
     callback: Option<RowCallback>,
     context: *mut c_void,
 ) -> Result<()> {

@@ -16,6 +16,8 @@ pub struct Statement {
     /// `sql`. It stays on its last row while the statement runs, so SQLite treats it as busy.
     pub handle: *mut ffi::sqlite3_stmt,
     pub sql: CString,
+    /// The program's text, if that may not be UTF-8.
+    pub original_sql: Option<CString>,
     pub is_read_only: bool,
     pub rows: Rows,
     /// False while the columns are those of a cached description, which can predate a schema change.
@@ -47,6 +49,7 @@ impl Statement {
                 rows: Rows::new(row_database, description.columns.clone())?,
                 handle: prepare_statement(database, &parameter_sql)?,
                 sql: CString::new(sql).unwrap_or_default(),
+                original_sql: None,
                 is_read_only: description.is_read_only,
                 has_current_columns: false,
                 authorizer_count: None,

@@ -58,7 +58,7 @@ fn run_many(
     let is_autocommit = !connection.is_in_transaction();
     let mut parameter_sets = parameter_sets.into_iter().map(Into::into).peekable();
     let (mut completed_count, mut total) = (0, QueryResult::default());
-    while let Some(chunk) = collect_chunk(sql, &mut parameter_sets) {
+    while let Some(chunk) = collect_chunk(sql, &mut parameter_sets, usize::MAX) {
         let set_count = chunk.len();
         let result = runtime.block_on(connection.run_many(sql, chunk, returns_rows));
         let mut result =

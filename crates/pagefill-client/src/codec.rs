@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::header::RETRY_AFTER;
 use hyper::{Response, StatusCode};
-use pagefill_hrana::keys::{KEY_REFUSED_HEADER, RESTART_BATON_HEADER, TIME_HEADER};
+use pagefill_hrana::keys::{FINAL_HEADER, KEY_REFUSED_HEADER, RESTART_BATON_HEADER, TIME_HEADER};
 use pagefill_hrana::route::SUSPECT_ALIVE_CODE;
 use pagefill_hrana::{Col, DescribeParam, Error as WireError, RETRY_AFTER_HEADER, Value};
 use serde::Deserialize;
@@ -44,6 +44,8 @@ const UPGRADE_ADVICE: &str = "if the URL is correct, upgrade the servers and the
 pub(crate) struct Failure {
     pub error: Error,
     pub may_have_run: bool,
+    /// Whether the request has run, and every copy of it gets this failure.
+    pub is_final: bool,
     /// With `STREAM_EXPIRED`, a new stream that has the counters of the expired one.
     pub restart_baton: Option<String>,
     pub remedy: Option<Remedy>,
@@ -74,6 +76,7 @@ impl Failure {
         Self {
             error,
             may_have_run: false,
+            is_final: false,
             restart_baton: None,
             remedy: None,
             response: None,
@@ -89,7 +92,9 @@ impl Failure {
 
     /// Returns whether the request may succeed on another server.
     pub fn is_server_fault(&self) -> bool {
-        self.remedy.is_none() && (self.may_have_run || self.error.code() == "UNAVAILABLE")
+        self.remedy.is_none()
+            && !self.is_final
+            && (self.may_have_run || self.error.code() == "UNAVAILABLE")
     }
 
     /// Returns whether the owner has found that no copy with the request's key has committed, and that none will.
@@ -100,6 +105,7 @@ impl Failure {
     /// Returns whether no copy with the request's key commits after this failure.
     pub fn excludes_later_commit(&self) -> bool {
         self.excludes_commit()
+            || self.is_final
             || self.remedy == Some(Remedy::ReplaceObsoleteKey)
             || self.error.code() == "TENANT_NOT_FOUND"
     }
@@ -112,6 +118,7 @@ impl Failure {
     /// Returns the error for the application.
     pub fn into_error(self, effects: &Effects) -> Error {
         match self.may_have_run && effects.may_commit {
+            true if self.is_final => Error::new("OUTCOME_UNKNOWN", self.error.message()),
             true => Error::new(
                 "OUTCOME_UNKNOWN",
                 format!("the commit may have been applied: {}", self.error.message()),
@@ -128,7 +135,7 @@ impl Failure {
         }
     }
 
-    fn from_invalid_response(cause: impl std::fmt::Display) -> Self {
+    pub fn from_invalid_response(cause: impl std::fmt::Display) -> Self {
         let message = format!("the response is invalid: {cause}");
         Self::possibly_run(Error::new("UNAVAILABLE", message))
     }
@@ -279,7 +286,7 @@ fn decode_body(request: &Request, body: &Bytes) -> Result<Reply, Failure> {
 }
 
 /// Every server starts a pipeline's response with the baton, and has it in a cursor's first line.
-fn split_baton(kind: RequestKind, body: &Bytes) -> Option<(Option<String>, Bytes)> {
+pub(crate) fn split_baton(kind: RequestKind, body: &Bytes) -> Option<(Option<String>, Bytes)> {
     if kind == RequestKind::Cursor {
         let length = body.iter().position(|byte| *byte == b'\n')?;
         let line: CursorLine = serde_json::from_slice(&body[..length]).ok()?;
@@ -370,6 +377,7 @@ fn decode_error(response: &Response<Bytes>) -> Failure {
         failure.error = Error::new(code, format!("{message}; {UPGRADE_ADVICE}"));
     }
     failure.may_have_run &= !failure.remedy.is_some_and(Remedy::replaces_key);
+    failure.is_final = failure.may_have_run && response.headers().contains_key(FINAL_HEADER);
     let restart_baton = response.headers().get(RESTART_BATON_HEADER);
     failure.restart_baton = restart_baton.and_then(|baton| Some(baton.to_str().ok()?.to_owned()));
     failure

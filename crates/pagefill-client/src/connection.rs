@@ -4,14 +4,16 @@ mod execution;
 
 use std::sync::Arc;
 
-use pagefill_hrana::lexer::{StatementKind, classify_statement, split_statements};
+use pagefill_hrana::lexer::{
+    StatementKind, classify_statement, creates_temporary_object, split_statements,
+};
 use pagefill_hrana::{Stmt, StreamRequest};
 
 pub(crate) use self::execution::collect_chunk;
 use self::execution::{Atomicity, list_texts};
 use crate::effects::{Control, Effects};
 use crate::relay::fetch_dump;
-use crate::routing::{Router, Servers};
+use crate::routing::{Heartbeats, Router, Servers};
 use crate::stream::Stream;
 use crate::tls::Tls;
 use crate::transport::Transport;
@@ -93,17 +95,29 @@ impl Connection {
         })
     }
 
-    /// Runs the query `guard`, and in the same request `statement` unless `guard` fails.
+    /// Runs the query `guard`, and in the same request `statement` unless `guard` fails. No
+    /// other connection's commit comes between them. `statement` must not be a `VACUUM`, a pragma or
+    /// transaction control.
     pub async fn execute_with_guard(
         &mut self,
         guard: Statement,
         statement: Statement,
     ) -> Result<QueryResult> {
+        let sql = statement.0.source.sql.as_deref().unwrap_or_default();
+        let atomicity = match self.is_in_transaction() || self.takes_write_lock(sql) {
+            true => Atomicity::None,
+            false => Atomicity::Snapshot,
+        };
         let statements = vec![guard.0, statement.0];
-        Ok(self
-            .run_queries(statements, Atomicity::None)
-            .await?
-            .remove(1))
+        Ok(self.run_queries(statements, atomicity).await?.remove(1))
+    }
+
+    /// Returns whether a request with `statement` is certain to hold the tenant's write lock from its
+    /// start to its end.
+    pub fn takes_write_lock(&self, statement: &str) -> bool {
+        classify_statement(statement).is_write()
+            && !creates_temporary_object(statement)
+            && !self.stream.may_have_temporary_objects()
     }
 
     /// Runs `statements` in one request, and stops at the first that fails. All or none of them are
@@ -250,6 +264,12 @@ impl Connection {
 
     pub fn is_in_transaction(&self) -> bool {
         self.stream.is_in_transaction()
+    }
+
+    /// Keeps an open transaction from counting as idle until the result is dropped, or the next request.
+    /// For a driver that converts a large result. The runtime must keep running meanwhile.
+    pub fn start_receipt_heartbeats(&self) -> Option<Heartbeats> {
+        self.stream.start_receipt_heartbeats()
     }
 
     /// Returns `last_insert_rowid()` as of the last result, a script's included.

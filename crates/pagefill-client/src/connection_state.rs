@@ -12,8 +12,9 @@ use crate::effects::Effects;
 use crate::request::{chain_statements, create_step};
 use crate::{Error, Result};
 
-/// SQLite resets it at the end of each transaction.
-pub(crate) const TRANSIENT_SETTING: &str = "defer_foreign_keys";
+/// SQLite resets it at the end of each transaction. So it is read after every request while it is on,
+/// and kept only outside a transaction, whose replay starts from that state.
+const TRANSIENT_SETTING: &str = "defer_foreign_keys";
 
 pub(crate) type StoredSql = BTreeMap<i32, SqlText>;
 
@@ -21,7 +22,7 @@ pub(crate) type StoredSql = BTreeMap<i32, SqlText>;
 pub(crate) struct ConnectionState {
     /// The value of each pragma that a statement has set; `None` until it has been read.
     settings: BTreeMap<String, Option<i64>>,
-    may_have_temporary_objects: bool,
+    pub may_have_temporary_objects: bool,
     pub stored_sql: StoredSql,
 }
 
@@ -37,15 +38,22 @@ impl ConnectionState {
     /// Returns the state after a request with `effects`, before its probe has been applied.
     pub fn predict(self, effects: &Effects) -> Self {
         let mut state = self;
-        let names = (effects.setting_names.iter()).filter(|name| *name != TRANSIENT_SETTING);
-        (state.settings).extend(names.map(|name| (name.clone(), None)));
+        (state.settings).extend(
+            effects
+                .setting_names
+                .iter()
+                .map(|name| (name.clone(), None)),
+        );
+        if let Some(value) = state.settings.get_mut(TRANSIENT_SETTING) {
+            *value = None;
+        }
         state.may_have_temporary_objects |= effects.creates_temporary_object;
         state
     }
 
-    /// Returns the queries for what is not known. With `keeps_transient_setting` they read no table,
-    /// since the end of that read's transaction would reset [`TRANSIENT_SETTING`].
-    pub fn create_probe(&self, keeps_transient_setting: bool) -> Option<Batch> {
+    /// Returns the queries for what is not known. While [`TRANSIENT_SETTING`] may be on they read no
+    /// table, since the end of that read's transaction would reset it.
+    pub fn create_probe(&self) -> Option<Batch> {
         let unread_settings = self.settings.iter().filter(|(_, value)| value.is_none());
         let mut steps: Vec<_> = unread_settings
             .map(|(name, _)| match name.as_str() {
@@ -53,7 +61,7 @@ impl ConnectionState {
                 _ => create_step(None, &format!("PRAGMA {name}")),
             })
             .collect();
-        if self.may_have_temporary_objects && !keeps_transient_setting {
+        if self.may_have_temporary_objects && !self.settings.contains_key(TRANSIENT_SETTING) {
             // Inside a transaction, a rollback could bring a dropped object back.
             let sql = "SELECT 1 FROM sqlite_temp_master LIMIT 1";
             steps.push(create_step(Some(BatchCond::IsAutocommit), sql));
@@ -72,6 +80,13 @@ impl ConnectionState {
         }
         if let Some(Some(step_result)) = step_results.next() {
             self.may_have_temporary_objects = !step_result.rows.is_empty();
+        }
+    }
+
+    /// Must follow each response, and its probe.
+    pub fn update_transient_setting(&mut self, is_autocommit: bool) {
+        if !is_autocommit || self.get_setting(TRANSIENT_SETTING) != Some(1) {
+            self.settings.remove(TRANSIENT_SETTING);
         }
     }
 

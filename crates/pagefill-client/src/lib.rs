@@ -48,6 +48,7 @@ pub use connection::{Client, Connection};
 pub use error::{Error, ErrorKind, Result};
 pub use pagefill_hrana::{Col as Column, Value};
 pub use result::{ColumnIndex, Description, QueryResult, Row};
+pub use routing::Heartbeats;
 pub use statement::{Parameters, Statement};
 pub use transaction::{Transaction, TransactionMode};
 pub use value::{FromValue, IntoValue};

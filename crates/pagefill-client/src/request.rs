@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
-use pagefill_hrana::keys::{KEY_HEADER, Renewal};
+use pagefill_hrana::keys::{Heartbeat, KEY_HEADER, Renewal};
 use pagefill_hrana::{Batch, BatchCond, BatchStep, Stmt, StreamRequest};
 use serde::Serialize;
 
@@ -85,11 +85,8 @@ impl Request {
         Self::encode(RequestKind::Dump, 0, &()).expect("the request is small")
     }
 
-    pub fn heartbeat() -> Self {
-        Self {
-            kind: RequestKind::Heartbeat,
-            ..Self::dump()
-        }
+    pub fn heartbeat(heartbeat: &Heartbeat) -> Self {
+        Self::encode(RequestKind::Heartbeat, 0, heartbeat).expect("the request is small")
     }
 
     pub fn time() -> Self {
@@ -150,11 +147,10 @@ impl Request {
         let baton = serde_json::to_vec(&baton).expect("a baton is valid JSON");
         let start: &[u8] = match self.kind {
             _ if self.is_forwarded => return self.payload.clone(),
-            RequestKind::Renewal => return self.payload.clone(),
+            RequestKind::Heartbeat | RequestKind::Renewal => return self.payload.clone(),
             RequestKind::Pipeline => br#"{"requests":"#,
             RequestKind::Cursor => br#"{"batch":"#,
             RequestKind::Dump | RequestKind::Time => return Bytes::new(),
-            RequestKind::Heartbeat => return [br#"{"baton":"#, &baton[..], b"}"].concat().into(),
         };
         ([start, &self.payload, br#","baton":"#, &baton, b"}"].concat()).into()
     }

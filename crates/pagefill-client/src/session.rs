@@ -11,12 +11,15 @@
 //! - A keyed request never continues a stream in a tenant that was created after that stream got state.
 //!   No transaction is replayed in one that was created or restored in place since it began.
 
+use std::sync::Arc;
+
 use hyper::header::HeaderValue;
 use pagefill_hrana::StreamRequest;
-use tokio::time::Instant;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout_at};
 
 use crate::codec::{Failure, Remedy, Reply};
-use crate::connection_state::{ConnectionState, TRANSIENT_SETTING};
+use crate::connection_state::ConnectionState;
 use crate::effects::{Effects, TransactionFacts};
 use crate::lost_transaction::LostTransaction;
 use crate::request::{BatonInspector, Payload, Request, RequestKind};
@@ -51,7 +54,7 @@ pub(crate) struct Session {
     /// The last baton that had no transaction. Without other state, it only holds the counters and
     /// is valid for ever.
     baton: Option<String>,
-    /// The state that `baton` stands for.
+    /// The state that `baton` stands for. In a transaction, its temporary objects are those that a rollback keeps.
     state: ConnectionState,
     /// Whether the stream of `baton` may lack `state`.
     needs_restoration: bool,
@@ -66,10 +69,10 @@ pub(crate) struct Session {
     /// A `PRAGMA auto_vacuum` that may wait for a `VACUUM`. It cannot be read back, and so not restored.
     has_pending_auto_vacuum: bool,
     has_lost_auto_vacuum: bool,
-    /// Whether a [`TRANSIENT_SETTING`] may wait for the next transaction, whose replay would lack it.
-    has_transient_setting: bool,
     /// Whether a server may keep the stream's connection although `state` is empty again.
     has_modified_connection: bool,
+    /// Held by a request of a stream with temporary objects, and then by its settlement.
+    settlement_lock: Arc<Mutex<()>>,
 }
 
 impl Session {
@@ -87,8 +90,8 @@ impl Session {
             has_lost_counters: false,
             has_pending_auto_vacuum: false,
             has_lost_auto_vacuum: false,
-            has_transient_setting: false,
             has_modified_connection: false,
+            settlement_lock: Arc::default(),
         }
     }
 
@@ -112,6 +115,10 @@ impl Session {
         Some(self.transaction.as_ref()?.facts)
     }
 
+    pub fn start_receipt_heartbeats(&self) -> Option<Heartbeats> {
+        Some((self.router).start_receipt_heartbeats(&self.transaction.as_ref()?.baton))
+    }
+
     /// Returns whether a new stream can continue this one, or none is needed.
     pub fn is_usable(&self) -> bool {
         !self.needs_restoration || self.get_state().create_restoration().is_ok()
@@ -126,7 +133,10 @@ impl Session {
 
     /// Forgets the transaction, and returns its baton. The stream counts as lost until [`Self::resume`].
     pub fn abandon_transaction(&mut self) -> Option<String> {
-        let OpenTransaction { baton, state, .. } = self.transaction.take()?;
+        let OpenTransaction {
+            baton, mut state, ..
+        } = self.transaction.take()?;
+        state.may_have_temporary_objects = self.state.may_have_temporary_objects;
         (self.state, self.needs_restoration) = (state, true);
         Some(baton)
     }
@@ -160,13 +170,8 @@ impl Session {
         }
         self.check_lost_state(effects)?;
         let (next_state, mut has_probe) = (state.predict(effects), false);
-        // A write outside a transaction resets that setting itself.
-        let keeps_transient_setting =
-            sets_transient_setting(effects) || (self.has_transient_setting && !effects.may_write);
         if let Payload::Pipeline(requests) = &mut payload
-            && let Some(batch) = next_state
-                .create_probe(keeps_transient_setting)
-                .filter(|_| !effects.closes_stream)
+            && let Some(batch) = next_state.create_probe().filter(|_| !effects.closes_stream)
         {
             requests.push(StreamRequest::Batch { batch });
             has_probe = true;
@@ -223,11 +228,18 @@ impl Session {
         let deadline = Instant::now() + timeout;
         let leaves_state = effects.may_leave_transaction || !next_state.is_empty();
         // Each repetition of an application's keyed request gets the same stream, in another session.
-        let is_replayable = !self.has_transient_setting && application_key.is_none();
+        let is_replayable = application_key.is_none();
         if self.transaction.is_none() && self.state.is_empty() {
             self.stream_epoch = None;
         }
+        // The settlement of a cancelled query makes its baton valid again, and only that has the objects.
+        let mut settlement_guard = None;
+        if self.transaction.is_none() && self.state.may_have_temporary_objects {
+            let guard = timeout_at(deadline, self.settlement_lock.clone().lock_owned()).await;
+            settlement_guard = guard.ok().map(Arc::new);
+        }
         let safety = Safety {
+            settlement_guard,
             may_commit: effects.may_commit,
             is_in_transaction: self.transaction.is_some(),
             needs_key: effects.may_commit
@@ -245,7 +257,11 @@ impl Session {
                 self.needs_restoration = true;
                 let reply =
                     self.send_in_transaction(&request, effects, safety, &mut transcript, deadline);
-                (Box::pin(reply).await?, transcript)
+                let result = Box::pin(reply).await;
+                if result.as_ref().is_err_and(|failure| failure.may_have_run) {
+                    self.record_possible_commit(effects, &next_state);
+                }
+                (result?, transcript)
             }
             None => {
                 let reply = self
@@ -260,7 +276,9 @@ impl Session {
         {
             next_state.apply_probe(&result);
         }
-        self.record_effects(effects, reply.is_autocommit);
+        next_state.update_transient_setting(reply.is_autocommit);
+        self.record_effects(effects);
+        self.record_possible_commit(effects, &next_state);
         if self.stream_epoch.is_none() && (!reply.is_autocommit || !next_state.is_empty()) {
             // A cursor has no key, so its epoch is that of the route.
             self.stream_epoch = (reply.epoch).or_else(|| Some(self.router.get_route_tag()?.epoch));
@@ -298,13 +316,17 @@ impl Session {
         failure
     }
 
-    fn record_effects(&mut self, effects: &Effects, is_autocommit: bool) {
+    /// A rollback keeps the temporary objects that a request has committed.
+    fn record_possible_commit(&mut self, effects: &Effects, next_state: &ConnectionState) {
+        self.state.may_have_temporary_objects |=
+            effects.may_commit && next_state.may_have_temporary_objects;
+    }
+
+    fn record_effects(&mut self, effects: &Effects) {
         self.may_have_written |= effects.may_write;
         if let Some(is_pending) = effects.leaves_auto_vacuum_pending {
             (self.has_pending_auto_vacuum, self.has_lost_auto_vacuum) = (is_pending, false);
         }
-        self.has_transient_setting =
-            is_autocommit && (self.has_transient_setting || sets_transient_setting(effects));
         self.has_modified_connection |= effects.creates_temporary_object
             || !effects.setting_names.is_empty()
             || effects.leaves_auto_vacuum_pending.is_some();
@@ -335,6 +357,14 @@ impl Session {
             let Some(transcript) = transcript else {
                 return Err(failure);
             };
+            if request.kind == RequestKind::Cursor {
+                // Only the response to a pipeline has the route and the epoch, which show a failover.
+                let probe = Request::pipeline(Vec::new()).map_err(Failure::not_run)?;
+                _ = (self
+                    .router
+                    .send_request(&probe, None, Safety::default(), deadline))
+                .await;
+            }
             let replay_error = loop {
                 let (route_tag, epoch) = (self.router.get_route_tag(), self.router.get_epoch());
                 if !transcript.begin_replay(sent_at, route_tag, epoch) {
@@ -493,10 +523,6 @@ impl Session {
         self.needs_restoration = false;
         Ok(())
     }
-}
-
-fn sets_transient_setting(effects: &Effects) -> bool {
-    (effects.setting_names.iter()).any(|name| name == TRANSIENT_SETTING)
 }
 
 /// If the stream is known to be gone, returns a baton for [`Session::restart`].

@@ -13,7 +13,7 @@ use crate::codec::RequestResult;
 use crate::effects::{Effects, TransactionFacts};
 use crate::lost_transaction::LostTransaction;
 use crate::request::{Payload, Request};
-use crate::routing::{Router, Safety};
+use crate::routing::{Heartbeats, Router, Safety};
 use crate::session::{Session, close_stream};
 use crate::{Error, Result, TransactionMode};
 
@@ -67,6 +67,14 @@ impl Stream {
 
     pub fn get_setting(&self, name: &str) -> Option<i64> {
         self.session.get_state().get_setting(name)
+    }
+
+    pub fn may_have_temporary_objects(&self) -> bool {
+        self.session.get_state().may_have_temporary_objects
+    }
+
+    pub fn start_receipt_heartbeats(&self) -> Option<Heartbeats> {
+        self.session.start_receipt_heartbeats()
     }
 
     pub fn is_in_transaction(&self) -> bool {

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Frame};
 use hyper::{HeaderMap, Request, Response};
 use hyper_util::rt::TokioIo;
 use pagefill_hrana::route::CLUSTER_HEADER;
@@ -28,6 +29,10 @@ use crate::tls::Tls;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 /// For all servers together, so that a client of a large cluster holds no socket to most of them.
 const MAX_IDLE_SOCKET_COUNT: usize = 256;
+/// A smaller response fits in the first packets of a connection, and so arrives at once.
+const MIN_LARGE_BODY_BYTES: u64 = 8 << 10;
+/// Contains the response's baton.
+const PREFIX_BYTES: usize = 512;
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {
     fn get_tcp_stream(&self) -> &TcpStream;
@@ -156,10 +161,11 @@ impl Transport {
 
 impl Connection {
     /// Returns the whole response, and the connection if it is reusable. After an error, the server
-    /// may have received the request.
+    /// may have received the request. `observe_prefix` gets the start of a large body before the rest arrives.
     pub async fn send_request(
         mut self,
         request: Request<Full<Bytes>>,
+        mut observe_prefix: impl FnMut(Bytes),
     ) -> hyper::Result<(Response<Bytes>, Option<Self>)> {
         let (response, is_reusable) = {
             let io = TokioIo::new(&mut self.socket);
@@ -168,6 +174,18 @@ impl Connection {
             let response = sender.send_request(request);
             let mut receive = pin!(async {
                 let (head, body) = response.await?.into_parts();
+                let is_large =
+                    (body.size_hint().exact()).is_none_or(|length| length >= MIN_LARGE_BODY_BYTES);
+                let mut prefix = is_large.then(Vec::new);
+                let body = body.map_frame(|frame: Frame<Bytes>| {
+                    if let Some((prefix, data)) = prefix.as_mut().zip(frame.data_ref()) {
+                        prefix.extend(data.iter().take(PREFIX_BYTES));
+                    }
+                    if let Some(prefix) = prefix.take_if(|prefix| prefix.len() >= PREFIX_BYTES) {
+                        observe_prefix(prefix.into());
+                    }
+                    frame
+                });
                 let body = body.collect().await?.to_bytes();
                 hyper::Result::Ok(Response::from_parts(head, body))
             });

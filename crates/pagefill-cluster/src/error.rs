@@ -57,6 +57,13 @@ pub struct RequestError {
     pub retry_after: Option<Duration>,
 }
 
+impl RequestError {
+    /// Returns whether the request was applied, and its record has no response.
+    pub fn is_response_lost(&self) -> bool {
+        self.cause == Some(ErrorCause::ResponseLost)
+    }
+}
+
 impl ErrorKind {
     pub fn with_message(self, message: impl ToString) -> RequestError {
         RequestError {

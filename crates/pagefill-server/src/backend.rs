@@ -70,6 +70,7 @@ pub trait Backend: Send + Sync {
         &self,
         _tenant: &TenantName,
         _baton: Baton,
+        _is_receiving: bool,
     ) -> Result<(), RequestError> {
         Ok(())
     }
@@ -135,7 +136,12 @@ impl Backend for Node {
         Some(Node::create_client_routes(self))
     }
 
-    async fn send_heartbeat(&self, tenant: &TenantName, baton: Baton) -> Result<(), RequestError> {
-        Node::send_heartbeat(self, tenant, baton).await
+    async fn send_heartbeat(
+        &self,
+        tenant: &TenantName,
+        baton: Baton,
+        is_receiving: bool,
+    ) -> Result<(), RequestError> {
+        Node::send_heartbeat(self, tenant, baton, is_receiving).await
     }
 }

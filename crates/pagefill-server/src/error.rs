@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pagefill_hrana::RETRY_AFTER_HEADER;
+use pagefill_hrana::keys::FINAL_HEADER;
 use serde::Serialize;
 
 use crate::{ErrorKind, RequestError};
@@ -24,6 +25,9 @@ pub struct ApiError {
     pub kind: Option<ErrorKind>,
     #[serde(skip)]
     pub retry_after: Option<Duration>,
+    /// Whether the request has run, and every copy with its key gets this error.
+    #[serde(skip)]
+    pub is_final: bool,
     pub code: &'static str,
     pub message: String,
 }
@@ -34,6 +38,7 @@ impl ApiError {
             status,
             kind: None,
             retry_after: None,
+            is_final: false,
             code,
             message: message.to_string(),
         }
@@ -67,6 +72,7 @@ impl From<RequestError> for ApiError {
         Self {
             kind: Some(error.kind),
             retry_after: error.retry_after,
+            is_final: error.is_response_lost(),
             ..Self::new(status, code, error.message)
         }
     }
@@ -86,6 +92,9 @@ impl IntoResponse for ApiError {
             let headers = response.headers_mut();
             headers.insert(header::RETRY_AFTER, delay_ms.div_ceil(1000).into());
             headers.insert(RETRY_AFTER_HEADER, delay_ms.into());
+        }
+        if self.is_final {
+            (response.headers_mut()).insert(FINAL_HEADER, HeaderValue::from_static("true"));
         }
         // The request log reads the error from here.
         response.extensions_mut().insert(self);

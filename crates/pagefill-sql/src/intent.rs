@@ -2,9 +2,9 @@
 
 use pagefill_hrana::{Batch, BatchCond, BatchStep, SqlSource, StreamRequest};
 
-use crate::StoredSql;
 use crate::lexer::StatementKind;
 use crate::pragma::PragmaKind;
+use crate::{StoredSql, TemporaryTables};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intent {
@@ -85,13 +85,22 @@ pub fn has_write_statement(requests: &[StreamRequest], stored_sql: &StoredSql) -
     has_write
 }
 
-/// Like [`has_write_statement`], except for statements that create a temporary object.
-pub fn needs_write_lock(requests: &[StreamRequest], stored_sql: &StoredSql) -> bool {
+/// Like [`has_write_statement`], except for statements that create a temporary object or change the
+/// rows of one. The stream has `temporary_tables` before the first request.
+pub fn needs_write_lock(
+    requests: &[StreamRequest],
+    stored_sql: &StoredSql,
+    mut temporary_tables: TemporaryTables,
+) -> bool {
     let mut needs_lock = false;
     stored_sql.visit_statements(requests, |sql, _| {
         needs_lock = needs_lock
             || sql.iter_statements().any(|statement| match statement.kind {
-                StatementKind::SchemaWrite => statement.is_schema_change(),
+                StatementKind::SchemaWrite => {
+                    temporary_tables.apply_statement(statement);
+                    statement.is_schema_change()
+                }
+                StatementKind::RowWrite => !temporary_tables.contains_target(statement),
                 kind => kind.is_write() || kind == StatementKind::BeginWrite,
             });
     });

@@ -30,6 +30,7 @@ mod stream_effects;
 mod string_functions;
 mod table;
 mod temporary_file;
+mod temporary_tables;
 mod transaction;
 mod verification;
 
@@ -65,4 +66,5 @@ pub use stored_sql::StoredSql;
 pub use stream_effects::StreamEffects;
 pub use string_functions::register_stoppable_functions;
 pub use temporary_file::{TemporaryFile, record_temporary_file_error};
+pub use temporary_tables::TemporaryTables;
 pub use verification::Verifier;

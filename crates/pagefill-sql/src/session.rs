@@ -27,12 +27,13 @@ use crate::lexer::{ParsedStatement, StatementKind};
 use crate::sandbox::{Activity, Sandbox};
 use crate::{
     Access, ClientProfile, Counters, FaultScope, FileFailure, FileRecovery, Limits, OverdueCause,
-    SchemaSource, StatementCost, StatementCosts, StoredSql,
+    SchemaSource, StatementCost, StatementCosts, StoredSql, TemporaryTables,
 };
 
 pub struct Session {
     executor: Executor,
     stored_sql: StoredSql,
+    temporary_tables: TemporaryTables,
     spool: Option<SpoolReader>,
     is_closed: bool,
     initial_foreign_keys: bool,
@@ -62,6 +63,7 @@ impl Session {
             default_timeouts: (limits.statement_timeout, limits.transaction_timeout),
             executor: Executor::new(connection, limits, take_file_failure)?,
             stored_sql: StoredSql::default(),
+            temporary_tables: TemporaryTables::default(),
             spool: None,
             is_closed: false,
             response_bytes: 0,
@@ -238,6 +240,10 @@ impl Session {
             || connection.db_config(SQLITE_DBCONFIG_ENABLE_FKEY) != Ok(self.initial_foreign_keys)
     }
 
+    pub fn get_temporary_tables(&self) -> &TemporaryTables {
+        &self.temporary_tables
+    }
+
     pub fn get_counters(&self) -> Counters {
         self.executor.get_counters()
     }
@@ -387,6 +393,9 @@ impl Session {
         }
         let (started_at, earlier_rows) = (Instant::now(), self.executor.row_counts.take());
         let result = self.executor.run_statement(statement, stmt, sink);
+        if result.is_ok() {
+            self.temporary_tables.apply_statement(statement);
+        }
         let rows = self.executor.row_counts.get();
         self.executor.row_counts.set(RowCounts {
             read_row_count: earlier_rows.read_row_count + rows.read_row_count,

@@ -61,7 +61,7 @@ impl Workload {
         Self {
             intent,
             needs_write_lock: intent == Intent::Write
-                && pagefill_sql::needs_write_lock(&requests, &stored_sql),
+                && pagefill_sql::needs_write_lock(&requests, &stored_sql, Default::default()),
             requests,
             profile,
             stored_sql,

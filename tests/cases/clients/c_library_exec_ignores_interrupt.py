@@ -13,8 +13,8 @@ from support.c_library import Database
 from support.tenant import start_tenant
 
 CASES = [
-    Case(bug=467, expected_failure="expected SQLITE_INTERRUPT soon"),
-    Case(bug=467, flags="--transaction", expected_failure="expected SQLITE_INTERRUPT soon"),
+    Case(bug=467),
+    Case(bug=467, flags="--transaction"),
 ]
 
 SQLITE_INTERRUPT = 9

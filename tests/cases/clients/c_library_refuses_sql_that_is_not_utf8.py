@@ -7,7 +7,7 @@ from pathlib import Path
 from harness import BINARY, BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 
-CASES = [Case(bug=426, expected_failure="not UTF-8")]
+CASES = [Case(bug=426)]
 
 LIBRARY_PATH = os.environ.get("C_LIBRARY", str(Path(BINARY).with_name("libpagefill_sqlite3.so")))
 

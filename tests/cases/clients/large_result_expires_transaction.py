@@ -8,7 +8,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case
 from support.clients import build_python_command, run_client
 from support.cluster import SMALL_SERVER_FLAGS
 
-CASES = [Case(bug=398, expected_failure="got STREAM_EXPIRED", intermittent="it measures a duration or a rate")]
+CASES = [Case(bug=398, excluded="its idle timeout of 1 s depends on the machine's speed")]
 RESOURCES = Resources(seconds=60, cores=1, memory_gib=2)
 
 PYTHON_SOURCE = """

@@ -11,7 +11,7 @@ from support.http import get_address
 from support.http_relay import HttpRelay, HttpRequest, HttpResponse
 from support.tenant import start_group
 
-CASES = [Case(bug=462, expected_failure="expected a success or a prompt error, got .OUTCOME_UNKNOWN")]
+CASES = [Case(bug=462)]
 
 TIMEOUT_SECONDS = 10
 PROGRAM = f"""

@@ -8,7 +8,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.clients import build_python_command, run_client
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 
-CASES = [Case(bug=408, expected_failure="STATE_LOST")]
+CASES = [Case(bug=408)]
 
 PYTHON_SOURCE = """
 import json, os, signal

@@ -12,7 +12,7 @@ from support.cluster import create_tenant, start_cluster
 from support.http import send_pipeline
 from support.links import Network
 
-CASES = [Case(bug=398, expected_failure="STREAM_EXPIRED", intermittent="its trigger depends on timing")]
+CASES = [Case(bug=398)]
 PROXY_ADDRESS = "127.0.2.1:8000"
 TENANT_URL = f"http://{PROXY_ADDRESS}/t/app"
 FILL_DOCUMENTS = """CREATE TABLE documents AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1500)

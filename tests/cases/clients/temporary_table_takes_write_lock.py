@@ -18,7 +18,7 @@ from support.cluster import SMALL_SERVER_FLAGS
 CASES = [
     Case(bug=423),
     Case(bug=423, flags="--read-only"),
-    Case(bug=423, flags="--insert", expected_failure="expected a commit"),
+    Case(bug=423, flags="--insert"),
 ]
 
 LIBRARY_PATH = os.environ.get("C_LIBRARY", str(Path(BINARY).with_name("libpagefill_sqlite3.so")))

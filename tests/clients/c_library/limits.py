@@ -64,6 +64,22 @@ class LimitTest(unittest.TestCase):
             self.assertIn(expected_name, library.sqlite3_errmsg(database))
         self.assertEqual(self.count_rows(), 0)
 
+    def test_invalid_utf8_fails_where_its_replacement_would_show(self) -> None:
+        library, database = ctypes.CDLL("libsqlite3.so.0"), c_void_p()
+        library.sqlite3_errmsg.restype = c_char_p
+        library.sqlite3_open(URL.encode(), byref(database))
+        for sql in (
+            "INSERT INTO t VALUES (1) RETURNING 'é'",
+            "SELECT 1 /* é */ + 2",
+            'INSERT INTO t SELECT 1 AS "é"',
+            "INSERT INTO t SELECT 'é''",
+            "ALTER TABLE t ADD b DEFAULT 'é'",
+        ):
+            code = library.sqlite3_exec(database, sql.encode("latin-1"), None, None, None)
+            self.assertEqual(code, 1, sql)
+            self.assertIn(b"not UTF-8", library.sqlite3_errmsg(database))
+        self.assertEqual(self.count_rows(), 0)
+
     def test_emptied_link_file_fails_its_connections(self) -> None:
         with tempfile.NamedTemporaryFile("w", suffix=".pagefill") as link_file:
             print(URL, file=link_file, flush=True)

@@ -22,7 +22,7 @@ SQLITE_ROW, SQLITE_DELETE, SQLITE_INSERT, SQLITE_PRAGMA = 100, 9, 18, 19
 
 Authorizer = CFUNCTYPE(c_int, c_void_p, c_int, *[c_char_p] * 4)
 library = ctypes.CDLL("libsqlite3.so.0")
-for function in ("column_name", "column_text", "column_decltype", "expanded_sql"):
+for function in ("column_name", "column_text", "column_decltype", "expanded_sql", "sql"):
     getattr(library, f"sqlite3_{function}").restype = c_char_p
 
 
@@ -171,6 +171,50 @@ def print_denials_after_schema_changes() -> None:
     library.sqlite3_set_authorizer(database.handle, None, None)
 
 
+def print_denials_after_concurrent_schema_changes() -> None:
+    """Another connection changes the schema after the authorizer has permitted an action."""
+    database, pending_changes = Database(), []
+
+    @Authorizer
+    def authorize(
+        _: object, action: int, table: bytes | None, column: bytes | None, *rest: object
+    ) -> int:
+        if (table or b"").startswith(b"race") and pending_changes:
+            Database().run_script(pending_changes.pop())
+        return (action, table) == (SQLITE_DELETE, b"audit") or column == b"secret"
+
+    library.sqlite3_set_authorizer(database.handle, authorize, None)
+    trigger = "CREATE TRIGGER purge_audit AFTER INSERT ON race BEGIN DELETE FROM audit; END"
+    column, insert = "ALTER TABLE race ADD secret", "INSERT INTO race (id) VALUES (1)"
+    for change, sql in (
+        (trigger, f"{insert}; {insert}"),
+        (trigger, f"BEGIN; {insert}; COMMIT"),
+        (column, "CREATE TABLE leak AS SELECT * FROM race"),
+        (column, "CREATE TEMP TABLE leak AS SELECT * FROM race"),
+        ("CREATE INDEX harmless ON audit (id)", f"{insert}; {insert}"),
+    ):
+        Database().run_script("DROP TABLE IF EXISTS race; CREATE TABLE race (id)")
+        database.run_query("SELECT count(*) FROM race")
+        pending_changes.append(change)
+        database.run_script(sql)
+        database.run_script("ROLLBACK")
+        database.run_query("SELECT (SELECT count(*) FROM race), count(*) FROM audit")
+    library.sqlite3_set_authorizer(database.handle, None, None)
+
+
+def print_latin1_literals() -> None:
+    database = Database()
+    script = "/* é */ CREATE TABLE latin (a); INSERT INTO latin VALUES ('l''été;'), (1) -- é"
+    print(library.sqlite3_exec(database.handle, script.encode("latin-1"), None, None, None))
+    sql = "SELECT hex(a), typeof(a), 'é' > a AS b, ? FROM latin WHERE a IN ('l''été;', 1); -- é"
+    text, statement, tail = sql.encode("latin-1"), c_void_p(), c_char_p()
+    print(library.sqlite3_prepare_v2(database.handle, text, -1, byref(statement), byref(tail)))
+    print(library.sqlite3_sql(statement), tail.value)
+    while library.sqlite3_step(statement) == SQLITE_ROW:
+        print([library.sqlite3_column_text(statement, index) for index in range(3)])
+    print(library.sqlite3_finalize(statement))
+
+
 def print_expanded_sql() -> None:
     statement = Database().prepare_statement("SELECT ?2, '?', ?, :a, ?1, :a /* ? */, ?")
     library.sqlite3_bind_text(statement, 1, b"it's (a)", -1, c_void_p(-1))
@@ -194,5 +238,7 @@ print_strict_strings()
 print_settings()
 print_authorizations()
 print_denials_after_schema_changes()
+print_denials_after_concurrent_schema_changes()
+print_latin1_literals()
 print_expanded_sql()
 print_cancellation()

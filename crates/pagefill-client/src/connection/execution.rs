@@ -8,10 +8,14 @@ use super::Connection;
 use crate::codec::{RequestResult, StepResult};
 use crate::effects::Effects;
 use crate::request::{Payload, chain_statements, create_step, negate_success};
-use crate::{Error, ErrorKind, Parameters, QueryResult, Result, TransactionMode};
+use crate::{Error, ErrorKind, Parameters, QueryResult, Result, TransactionMode, Value};
 
 /// `execute_many` starts another request after this many bytes.
 const CHUNK_BYTES: u64 = 2 << 20;
+/// `query_many` expects about this many bytes in each response, an eighth of the server's default limit.
+const EXPECTED_RESPONSE_BYTES: u64 = 4 << 20;
+/// Its first request has at most this many parameter sets, as the size of their results is unknown.
+const INITIAL_QUERY_SET_COUNT: usize = 128;
 /// The length of a step's encoding without its parameters.
 const STEP_BYTES: u64 = 80;
 /// Each request that stores SQL removes it again, so one id serves all.
@@ -27,6 +31,9 @@ pub(super) enum Atomicity {
     #[default]
     None,
     Transaction(TransactionMode),
+    /// A deferred transaction that commits even after a failure. As in autocommit mode, SQLite decides
+    /// what a failed statement keeps.
+    Snapshot,
     /// Requires an open transaction.
     Savepoint,
 }
@@ -67,13 +74,23 @@ impl Connection {
         let is_autocommit = !self.is_in_transaction();
         let mut parameter_sets = parameter_sets.into_iter().map(Into::into).peekable();
         let (mut completed_count, mut total) = (0, StepResult::default());
-        while let Some(chunk) = collect_chunk(sql, &mut parameter_sets) {
+        let mut max_set_count = if returns_rows {
+            INITIAL_QUERY_SET_COUNT
+        } else {
+            usize::MAX
+        };
+        while let Some(chunk) = collect_chunk(sql, &mut parameter_sets, max_set_count) {
             let bind = |parameters: Parameters| parameters.bind_to(template.clone());
             let statements = chunk.into_iter().map(bind).collect();
             let results = self.run_batch(statements, options).await;
             let results =
                 results.map_err(|error| error.after_statements(completed_count, is_autocommit))?;
             completed_count += results.len();
+            if returns_rows {
+                let byte_count: u64 = results.iter().map(estimate_result_bytes).sum();
+                max_set_count =
+                    (EXPECTED_RESPONSE_BYTES * results.len() as u64 / byte_count) as usize;
+            }
             for mut result in results {
                 total.rows.append(&mut result.rows);
                 total.affected_row_count += result.affected_row_count;
@@ -126,6 +143,7 @@ impl Connection {
             (self.is_in_transaction(), self.stream.get_queued_begin());
         let own_transaction = match options.atomicity {
             Atomicity::Transaction(mode) => Some(mode),
+            Atomicity::Snapshot => Some(TransactionMode::Deferred),
             _ => None,
         };
         let has_savepoint = options.atomicity == Atomicity::Savepoint;
@@ -144,6 +162,9 @@ impl Connection {
         let prefix = begin.into_iter().chain(savepoint);
         let mut batch = chain_statements(prefix.chain(statements).chain(end));
         let step_count = batch.steps.len();
+        if options.atomicity == Atomicity::Snapshot {
+            batch.steps[step_count - 1].condition = None;
+        }
         // A transaction that the server has rolled back refuses even the query.
         let failure_sql = match own_transaction {
             Some(_) => Some("ROLLBACK"),
@@ -251,16 +272,26 @@ impl Connection {
     }
 }
 
-/// Returns the next parameter sets of `sql` that fit in one request, unless none is left.
+fn estimate_result_bytes(result: &StepResult) -> u64 {
+    let column_bytes = (result.cols.iter()).map(|column| {
+        (32 + column.name.len() + column.decltype.as_ref().map_or(0, String::len)) as u64
+    });
+    let value_bytes = result.rows.iter().flatten().map(Value::estimate_bytes);
+    STEP_BYTES + column_bytes.chain(value_bytes).sum::<u64>()
+}
+
+/// Returns the next parameter sets of `sql` that fit in one request, unless none is left. That is at
+/// least one, and otherwise at most `max_set_count`.
 pub(crate) fn collect_chunk(
     sql: &str,
     parameter_sets: &mut Peekable<impl Iterator<Item = Parameters>>,
+    max_set_count: usize,
 ) -> Option<Vec<Parameters>> {
     let (mut chunk, mut byte_count) = (Vec::new(), 0);
     while let Some(parameters) = parameter_sets.next_if(|parameters| {
         // The server limits the SQL of a request with stored SQL counted for each use.
         byte_count += STEP_BYTES + sql.len() as u64 / 64 + parameters.estimate_bytes();
-        chunk.is_empty() || byte_count <= CHUNK_BYTES
+        chunk.is_empty() || (byte_count <= CHUNK_BYTES && chunk.len() < max_set_count)
     }) {
         chunk.push(parameters);
     }

@@ -89,7 +89,11 @@ impl ForwardedRequest<'_> {
                 reply.baton,
             ),
             Err(failure) => match failure.response {
-                Some(response) if !(failure.may_have_run && must_report_run) => (response, None),
+                Some(response)
+                    if failure.is_final || !(failure.may_have_run && must_report_run) =>
+                {
+                    (response, None)
+                }
                 _ if failure.may_have_run => {
                     return Err(Error::new("OUTCOME_UNKNOWN", failure.error.message()));
                 }

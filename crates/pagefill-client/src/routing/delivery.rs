@@ -234,6 +234,7 @@ impl<'a> Delivery<'a> {
             key: self.key.clone()?,
             may_commit: self.safety.may_commit,
             expires_at: self.get_commit_deadline() + MAX_CLOCK_ERROR,
+            _settlement_guard: self.safety.settlement_guard.clone(),
         })
     }
 
@@ -249,6 +250,7 @@ impl<'a> Delivery<'a> {
                     Some(Err(last)) if last.excludes_commit() => {
                         Err(Failure::not_run(failure.error))
                     }
+                    Some(Err(last)) if last.is_final => Err(last),
                     Some(Err(_)) => Err(failure),
                     // The request's stream may still hold the write lock, which `drop` releases.
                     None => return Err(failure),

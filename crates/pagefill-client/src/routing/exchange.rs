@@ -12,6 +12,7 @@ use hyper::Method;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, HeaderValue};
 use pagefill_hrana::route::{ROUTE_HEADER, SUSPECT_HEADER};
 use pagefill_hrana::{CLIENT_HEADER, TIMEOUT_HEADER};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::Router;
@@ -19,12 +20,14 @@ use super::key::parse_position;
 use super::server::{Server, Verdict};
 use super::tenant::Target;
 use crate::Error;
-use crate::codec::{Failure, Reply, decode_response};
+use crate::codec::{Failure, Reply, decode_response, split_baton};
 use crate::request::{Request, RequestKind};
 use crate::tls::is_tls_error;
 use crate::transport::Connection;
 
 const MAX_CONCURRENT_CONNECT_COUNT: usize = 16;
+/// A larger response is decoded on another thread, so that the runtime can send heartbeats meanwhile.
+const MAX_INLINE_DECODING_BYTES: usize = 2 << 20;
 
 pub(super) type Connected = (Target, Connection);
 
@@ -131,8 +134,13 @@ impl Router {
         http_request: hyper::Request<Full<Bytes>>,
         request: &Request,
     ) -> Result<Reply, Failure> {
+        let mut heartbeats = None;
+        let start_heartbeats = |prefix: Bytes| {
+            heartbeats = (split_baton(request.kind, &prefix).and_then(|(baton, _)| baton))
+                .map(|baton| self.start_receipt_heartbeats(&baton));
+        };
         let response = server
-            .send_request(socket, http_request)
+            .send_request(socket, http_request, start_heartbeats)
             .await
             .map_err(|error| {
                 let (origin, cause) = (&server.origin, error.source().unwrap_or(&error));
@@ -141,7 +149,16 @@ impl Router {
             })?;
         (self.tenant).learn_from_response(&response, &self.servers, &self.config);
         let position = parse_position(response.headers());
-        let mut result = decode_response(request, response);
+        let mut result = match response.body().len() > MAX_INLINE_DECODING_BYTES {
+            true => {
+                let request = request.clone();
+                let task = spawn_blocking(move || decode_response(&request, response));
+                task.await
+                    .unwrap_or_else(|error| Err(Failure::from_invalid_response(error)))
+            }
+            false => decode_response(request, response),
+        };
+        drop(heartbeats);
         if let Ok(reply) = &mut result {
             reply.epoch = position.map(|(epoch, _)| epoch);
         }

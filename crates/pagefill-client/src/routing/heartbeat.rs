@@ -1,8 +1,11 @@
 //! Shows that the client of an idle transaction is alive. Without that, its write lock passes to the
 //! next writer well before the idle timeout, so the loss of an application's host delays no other.
+//!
+//! While a response arrives or is decoded, its stream is not idle, so those heartbeats also restart the idle timeout.
 
 use std::time::Duration;
 
+use pagefill_hrana::keys::{Heartbeat, RECEIPT_HEARTBEAT_ALLOWANCE};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
@@ -22,7 +25,7 @@ pub(super) fn can_send_heartbeats() -> bool {
 }
 
 /// Dropping it ends the heartbeats.
-pub(crate) struct Heartbeats(AbortHandle);
+pub struct Heartbeats(AbortHandle);
 
 impl Drop for Heartbeats {
     fn drop(&mut self) {
@@ -32,16 +35,27 @@ impl Drop for Heartbeats {
 
 impl Router {
     pub fn start_heartbeats(&self, baton: &str) -> Option<Heartbeats> {
-        if !can_send_heartbeats() {
-            return None;
-        }
+        can_send_heartbeats().then(|| self.spawn_heartbeats(baton, false, HEARTBEAT_TIMEOUT))
+    }
+
+    /// `baton` is that of a response that has not been decoded yet. Any runtime runs tasks during a call.
+    pub fn start_receipt_heartbeats(&self, baton: &str) -> Heartbeats {
+        // The answers queue behind that response on a slow link.
+        self.spawn_heartbeats(baton, true, RECEIPT_HEARTBEAT_ALLOWANCE)
+    }
+
+    fn spawn_heartbeats(&self, baton: &str, is_receiving: bool, timeout: Duration) -> Heartbeats {
         let (router, baton, started_at) = (self.clone(), baton.to_owned(), Instant::now());
         let task = tokio::spawn(async move {
+            let heartbeat = Heartbeat {
+                baton,
+                is_receiving,
+            };
             while started_at.elapsed() < MAX_IDLE_DURATION {
                 sleep(HEARTBEAT_INTERVAL).await;
                 let (request, deadline) =
-                    (Request::heartbeat(), Instant::now() + HEARTBEAT_TIMEOUT);
-                let body = request.encode_body(Some(&baton));
+                    (Request::heartbeat(&heartbeat), Instant::now() + timeout);
+                let body = request.encode_body(None);
                 let result = Box::pin(
                     Delivery::new(&router, &request, body, Safety::default(), deadline).run(),
                 )
@@ -51,6 +65,6 @@ impl Router {
                 }
             }
         });
-        Some(Heartbeats(task.abort_handle()))
+        Heartbeats(task.abort_handle())
     }
 }

@@ -19,11 +19,12 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::future::BoxFuture;
 use hyper::header::HeaderValue;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use self::clock::StoreClock;
 use self::delivery::Delivery;
-pub(crate) use self::heartbeat::Heartbeats;
+pub use self::heartbeat::Heartbeats;
 use self::server::Server;
 use self::tenant::{Target, Tenant};
 use crate::Config;
@@ -53,6 +54,8 @@ pub(crate) struct Safety {
     pub replayed_baton: Option<HeaderValue>,
     /// Whether it is forwarded for a driver, which repeats it after `Retry-After`. Knex does not.
     pub is_retried_by_sender: bool,
+    /// Is kept until the request has an outcome, or else until its settlement has ended.
+    pub settlement_guard: Option<Arc<OwnedMutexGuard<()>>>,
 }
 
 /// What the client of a proxy has demanded of its request, on the store's clock and in the tenant's log.

@@ -45,7 +45,7 @@ impl Router {
         *request.uri_mut() = target.endpoint.prefetch_path.clone();
         let exchange = async move {
             let socket = target.server.connect(target.cluster_id).await.ok()?;
-            target.server.send_request(socket, request).await.ok()
+            target.server.send_request(socket, request, drop).await.ok()
         };
         let result = tokio::spawn(timeout(PREFETCH_TIMEOUT, exchange)).await;
         matches!(result, Ok(Ok(Some(response))) if reports_silent_peer(response.headers()))

@@ -236,7 +236,8 @@ impl Server {
             return Ok(connection);
         }
         let ping = self.build_ping("/ping").map_err(io::Error::other)?;
-        let (_, connection) = (connection.send_request(ping).await).map_err(io::Error::other)?;
+        let (_, connection) =
+            (connection.send_request(ping, drop).await).map_err(io::Error::other)?;
         self.lock_health().cluster_id = connection
             .as_ref()
             .and_then(|connection| connection.cluster_id);
@@ -248,14 +249,17 @@ impl Server {
         &self,
         connection: Connection,
         request: Request<Full<Bytes>>,
+        observe_prefix: impl FnMut(Bytes),
     ) -> hyper::Result<Response<Bytes>> {
         let sent_at = Instant::now();
-        let result = (connection.send_request(request).await).map(|(response, connection)| {
-            if let Some(connection) = connection {
-                self.release_socket(connection);
-            }
-            response
-        });
+        let result = (connection.send_request(request, observe_prefix).await).map(
+            |(response, connection)| {
+                if let Some(connection) = connection {
+                    self.release_socket(connection);
+                }
+                response
+            },
+        );
         match &result {
             Ok(response) if !response.status().is_server_error() => {
                 let (mut health, now) = (self.lock_health(), Instant::now());
@@ -484,7 +488,7 @@ impl Server {
     }
 
     async fn send_ping_on(&self, socket: Connection, path: &str) -> Option<HeaderMap> {
-        let response = self.send_request(socket, self.build_ping(path).ok()?);
+        let response = self.send_request(socket, self.build_ping(path).ok()?, drop);
         Some(response.await.ok()?.into_parts().0.headers)
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Router;
@@ -31,6 +31,7 @@ pub(super) struct RequestInDoubt {
     pub may_commit: bool,
     /// From then on, the deadline of every copy has passed on every server.
     pub expires_at: Instant,
+    pub _settlement_guard: Option<Arc<OwnedMutexGuard<()>>>,
 }
 
 pub(super) struct UnsettledRequest {

@@ -54,6 +54,8 @@ pub(crate) struct Job {
     /// Absent for a read that any server may answer.
     pub lease: Option<Arc<RequestLease>>,
     pub workload: Arc<Workload>,
+    /// Whether the stream's temporary tables are the only reason for the workload's `needs_write_lock`.
+    pub has_only_temporary_writes: bool,
     pub baton: Baton,
     pub grant: Grant,
     pub connection: Option<StreamConnection>,
@@ -128,6 +130,7 @@ impl Job {
 
     pub fn needs_write_lock(&self) -> bool {
         self.workload.needs_write_lock
+            && !self.has_only_temporary_writes
             && self.grant.access == Access::ReadWrite
             && !self.holds_write_lock()
     }

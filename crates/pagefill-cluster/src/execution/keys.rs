@@ -395,8 +395,11 @@ impl Executor {
                 Decision::Conclude(outcome) => {
                     let lock = create_lock();
                     if outcome == KeyOutcome::NotApplied {
-                        let connections =
-                            (sessions.streams).take_settled_streams(&pipeline.baton, stream_id);
+                        let connections = (sessions.streams).take_settled_streams(
+                            &pipeline.baton,
+                            name,
+                            stream_id,
+                        );
                         run_blocking(move || drop(connections)).await;
                         if owner.stepped_down.is_cancelled() {
                             return Err(GateError::SteppedDown);

@@ -24,7 +24,7 @@ use crate::{
         Pipeline, Reply,
         baton::Baton,
         deadline::{get_start_deadline, limit_wait, report_missed_deadline, run_until_deadline},
-        workload::{has_only_queries, must_run_once},
+        workload::{has_only_queries, has_only_temporary_writes, must_run_once},
     },
     peers::request_lease::RequestLease,
     replication::{
@@ -130,10 +130,19 @@ async fn create_owner_job(
             owner.get_sessions().streams.check_capacity()?;
         }
     }
+    let temporary_tables = (connection.as_ref().filter(|_| workload.needs_write_lock))
+        .map(|connection| connection.session.get_temporary_tables())
+        .filter(|tables| !tables.is_empty())
+        .cloned();
+    let has_only_temporary_writes = match temporary_tables {
+        Some(tables) => Box::pin(has_only_temporary_writes(&workload, tables)).await,
+        None => false,
+    };
     let job = Job {
         replica: replica.clone(),
         owner: Some((owner.clone(), name.clone())),
         lease: lease.cloned(),
+        has_only_temporary_writes,
         workload,
         baton: pipeline.baton,
         grant: pipeline.grant,
@@ -499,6 +508,7 @@ impl Executor {
             replica: replica.clone(),
             owner: None,
             lease: None,
+            has_only_temporary_writes: false,
             workload,
             baton: pipeline.baton,
             grant: pipeline.grant,

@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::RequestId;
+use pagefill_hrana::keys::RECEIPT_HEARTBEAT_ALLOWANCE;
 use pagefill_sqlite::Connection;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
@@ -17,6 +18,7 @@ use crate::{
     error::{ErrorKind, RequestError},
     execution::{keys::MAX_RECORDED_RESPONSE_BYTES, stream_connection::StreamConnection},
     message::{baton::Baton, idempotency::IdempotencyKey},
+    options::NodeOptions,
     peers::request_lease::RequestLease,
     replication::commit::get_upload_allowance,
 };
@@ -60,8 +62,8 @@ impl TransactionStart {
 pub(crate) struct StreamClient {
     /// Of the request or copy that got the stream's baton.
     pub lease: Arc<RequestLease>,
-    /// Whether another copy can get the baton after that one is cancelled.
-    has_key: bool,
+    /// If present, another copy can get the baton after that one is cancelled.
+    key_name: Option<u64>,
     pub heartbeat_timeout: Option<Duration>,
     /// The time of the response, or of the last heartbeat.
     pub heard_at: Instant,
@@ -71,7 +73,7 @@ impl StreamClient {
     pub fn new(lease: &Arc<RequestLease>, key: Option<&IdempotencyKey>) -> Self {
         Self {
             lease: lease.clone(),
-            has_key: key.is_some(),
+            key_name: key.map(|key| key.copy.key.id.name),
             heartbeat_timeout: key.and_then(|key| key.heartbeat_timeout),
             heard_at: Instant::now(),
         }
@@ -79,12 +81,14 @@ impl StreamClient {
 
     /// Returns whether no client will ever get the baton.
     pub fn has_left(&self) -> bool {
-        !self.has_key && self.lease.is_cancelled()
+        self.key_name.is_none() && self.lease.is_cancelled()
     }
 }
 
 struct Stream {
     connection: StreamConnection,
+    /// Its id before its last request, if that had only queries and was outside a transaction.
+    previous_id: Option<RequestId>,
     transaction_start: Option<Arc<TransactionStart>>,
     /// The response that holds its baton, for a retry of that request.
     response: Option<Bytes>,
@@ -154,6 +158,7 @@ impl Streams {
     pub fn restore_stream(&self, stream_id: RequestId, connection: Connection) {
         let stream = Stream {
             connection: connection.into(),
+            previous_id: None,
             transaction_start: None,
             response: None,
             client: None,
@@ -233,12 +238,27 @@ impl Streams {
     ///
     /// Outside a transaction, the stream of `baton` stays: the request has not changed it, and its
     /// client continues with that baton. `response_stream_id` is that of a response that no client has.
+    /// If the request with the key `key_name` had only queries, that stream gets `baton` again instead.
     pub fn take_settled_streams(
         &self,
         baton: &Baton,
+        key_name: u64,
         response_stream_id: Option<RequestId>,
     ) -> Vec<Connection> {
         let mut streams = self.suspended.lock();
+        if let Some(previous_id) = baton.get_stream_id() {
+            // The key table, and so `response_stream_id`, forgets a query before its stream expires.
+            let is_answered = |_: &RequestId, stream: &mut Stream| {
+                stream.previous_id == Some(previous_id)
+                    && (stream.client.as_ref())
+                        .is_some_and(|client| client.key_name == Some(key_name))
+            };
+            let answered = streams.extract_if(.., is_answered).next();
+            if let Some((_, mut stream)) = answered {
+                (stream.previous_id, stream.response, stream.is_restored) = (None, None, true);
+                streams.insert(previous_id, stream);
+            }
+        }
         let baton_stream_id = baton
             .get_stream_id()
             .filter(|id| (streams.get(id)).is_some_and(|stream| is_unfinished(&stream.connection)));
@@ -289,6 +309,24 @@ impl Streams {
         true
     }
 
+    /// Like `record_heartbeat`, while the response with the stream's baton is still on its way. That is
+    /// no idle time, until the transaction has reached its timeout.
+    pub fn record_receipt(&self, stream_id: RequestId, options: &NodeOptions) -> bool {
+        let (mut streams, now) = (self.suspended.lock(), Instant::now());
+        let Some(stream) = streams.get_mut(&stream_id) else {
+            return false;
+        };
+        let started_at =
+            (stream.transaction_start.as_ref()).and_then(|start| start.answered_at.get());
+        if started_at.is_none_or(|time| now - *time < options.limits.transaction_timeout) {
+            stream.expires_at = (stream.expires_at).max(now + options.transaction_idle_timeout);
+            if let Some(client) = &mut stream.client {
+                client.heard_at = now + RECEIPT_HEARTBEAT_ALLOWANCE;
+            }
+        }
+        true
+    }
+
     /// Fails if the tenant may open no further stream.
     pub fn check_capacity(&self) -> Result<(), RequestError> {
         let streams = self.suspended.lock();
@@ -316,7 +354,9 @@ impl Streams {
         transaction_timeout: Duration,
         transaction_start: Option<Arc<TransactionStart>>,
     ) {
-        connection.reservation = None;
+        let previous_id = (connection.reservation.take())
+            .map(|reservation| reservation.stream_id)
+            .filter(|_| !is_unfinished(&connection));
         let mut transaction_start = transaction_start.filter(|_| is_unfinished(&connection));
         if let Some(start) = &mut transaction_start {
             let begin_time = connection.session.get_transaction_begin_time();
@@ -337,6 +377,7 @@ impl Streams {
         };
         let stream = Stream {
             connection,
+            previous_id,
             transaction_start,
             response: (response.len() <= MAX_RECORDED_RESPONSE_BYTES).then(|| response.clone()),
             // A client sends no heartbeat until it has the response.

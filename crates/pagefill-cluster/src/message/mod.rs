@@ -199,6 +199,8 @@ pub(crate) enum TenantRequest {
     FillFile {
         max_missing_page_count: u64,
     },
+    /// Like `Heartbeat`, while the client receives the response with the stream's baton.
+    ReceiptHeartbeat(RequestId),
 }
 
 pub(crate) type NameRange = (Bound<TenantName>, Bound<TenantName>);

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_hrana::{PipelineRequest, Stmt, StreamRequest};
-use pagefill_sql::{ClientProfile, SetZeros, StoredSql};
+use pagefill_sql::{ClientProfile, SetZeros, StoredSql, TemporaryTables};
 use pagefill_sqlite::Workload;
 use pagefill_storage::run_blocking;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -267,6 +267,18 @@ pub(crate) async fn has_only_queries(workload: &Arc<Workload>) -> bool {
     let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
     let workload = workload.clone();
     let classify = move || workload.stored_sql.has_only_queries(&workload.requests);
+    run_parser(sql_bytes, classify).await
+}
+
+/// Returns whether `workload` needs no write lock on a stream that has `tables`.
+pub(crate) async fn has_only_temporary_writes(
+    workload: &Arc<Workload>,
+    tables: TemporaryTables,
+) -> bool {
+    let sql_bytes = workload.stored_sql.count_sql_bytes(&workload.requests);
+    let workload = workload.clone();
+    let classify =
+        move || !pagefill_sql::needs_write_lock(&workload.requests, &workload.stored_sql, tables);
     run_parser(sql_bytes, classify).await
 }
 

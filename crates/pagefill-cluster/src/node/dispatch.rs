@@ -128,6 +128,17 @@ impl Node {
                 }
                 _ => Reply::Done,
             },
+            TenantRequest::ReceiptHeartbeat(stream_id) => {
+                let options = &self.process.options;
+                match self.replicas.find_owner(tenant) {
+                    Some((_, owner))
+                        if !(owner.get_sessions().streams).record_receipt(stream_id, options) =>
+                    {
+                        Reply::Refused
+                    }
+                    _ => Reply::Done,
+                }
+            }
             TenantRequest::Acquire {
                 prefetch,
                 known_route,

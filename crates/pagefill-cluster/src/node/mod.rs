@@ -298,13 +298,17 @@ impl Node {
         self.router.renew_key(tenant, key, deadline_ms).await
     }
 
-    /// Tells the owner that the client of the stream of `baton` is alive.
+    /// Tells the owner that the client of the stream of `baton` is alive. With `is_receiving`, that
+    /// client does not have the whole response yet, so the stream is not idle.
     pub async fn send_heartbeat(
         &self,
         tenant: &TenantName,
         baton: Baton,
+        is_receiving: bool,
     ) -> Result<(), RequestError> {
-        self.router.send_heartbeat(tenant, baton).await
+        self.router
+            .send_heartbeat(tenant, baton, is_receiving)
+            .await
     }
 
     /// Returns the refusal that the tenant's next request on a new stream would get for lack of CPU.

@@ -72,16 +72,20 @@ impl Router {
         &self,
         tenant: &TenantName,
         baton: Baton,
+        is_receiving: bool,
     ) -> Result<(), RequestError> {
         let Some((epoch, stream_id)) = baton.stream else {
             return Ok(());
+        };
+        let heartbeat = match is_receiving {
+            true => TenantRequest::ReceiptHeartbeat(stream_id),
+            false => TenantRequest::Heartbeat(stream_id),
         };
         if (self.routes.get_route(tenant)).is_none_or(|route| route.position.epoch < epoch) {
             _ = self.request_owner(tenant, None, false).await;
         }
         if let Some(route) = self.routes.get_route(tenant)
-            && let Some((receiver, request)) =
-                self.address_owner(tenant, &route, TenantRequest::Heartbeat(stream_id))
+            && let Some((receiver, request)) = self.address_owner(tenant, &route, heartbeat)
             && let Some(Reply::Refused) =
                 (self
                     .peers

@@ -450,6 +450,32 @@ async fn settlement_keeps_a_stream_outside_a_transaction() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn settlement_of_an_answered_query_restores_only_its_own_baton() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let create_request =
+        |sql, response: &Value| KeyedRequest::new_timed(&cluster, 0, sql).in_stream(response);
+    let create_table = create_request("CREATE TEMP TABLE selection (id)", &Value::Null);
+    let response = create_table.send(&cluster, 0, First).await.unwrap();
+    // The second delay exceeds the key table's retention.
+    let queries = [0, 20].map(|delay| (create_request("SELECT 1", &response), delay));
+    for (query, delay) in &queries {
+        query.send(&cluster, 0, First).await.unwrap();
+        sleep(Duration::from_secs(*delay)).await;
+        assert_eq!(
+            query.send(&cluster, 1, Settle).await,
+            Err(ErrorKind::NotApplied)
+        );
+    }
+    let query = create_request("SELECT * FROM selection", &response);
+    let response = query.send(&cluster, 0, First).await.unwrap();
+    // A late settlement of another request leaves the new baton valid.
+    queries[1].0.send(&cluster, 1, Settle).await.unwrap_err();
+    let query = create_request("SELECT * FROM selection", &response);
+    let response = query.send(&cluster, 0, First).await.unwrap();
+    assert_eq!(response["results"][0]["type"], "ok", "{response}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn peers_confirm_reads_while_the_owner_runs_timed_writes() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
     let [owner, standby, _] = cluster.get_group(0).await;

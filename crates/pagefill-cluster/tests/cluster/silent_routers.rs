@@ -146,7 +146,7 @@ async fn transaction_keeps_the_write_lock_until_its_heartbeats_stop() {
             sleep(30 * MILLISECOND).await;
             (cluster
                 .get_node(router)
-                .send_heartbeat(&cluster.tenant, baton))
+                .send_heartbeat(&cluster.tenant, baton, false))
             .await
             .unwrap();
         }
@@ -162,11 +162,40 @@ async fn transaction_keeps_the_write_lock_until_its_heartbeats_stop() {
     for index in [owner, router] {
         let result = cluster
             .get_node(index)
-            .send_heartbeat(&cluster.tenant, baton)
+            .send_heartbeat(&cluster.tenant, baton, false)
             .await;
         assert_eq!(
             result.unwrap_err().kind,
             pagefill_cluster::ErrorKind::StreamExpired
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_is_not_idle_while_its_response_arrives() {
+    let (cluster, owner, router) = start_cluster().await;
+    // The idle timeout is 5 s, and the transaction timeout 5 minutes.
+    for (second_count, is_receiving, expected) in
+        [(20, true, true), (20, false, false), (320, true, false)]
+    {
+        let begin = KeyedRequest::new_timed(&cluster, owner, "BEGIN IMMEDIATE");
+        let mut begin = begin.in_stream(&Value::Null);
+        begin.heartbeat_timeout = Some(600 * MILLISECOND);
+        let response = begin.send(&cluster, owner, CopyKind::First).await.unwrap();
+        let baton = Baton::decode(response["baton"].as_str().unwrap()).unwrap();
+        for _ in 0..second_count {
+            sleep(1000 * MILLISECOND).await;
+            _ = (cluster
+                .get_node(router)
+                .send_heartbeat(&cluster.tenant, baton, is_receiving))
+            .await;
+        }
+        let commit = KeyedRequest::new_timed(&cluster, owner, "COMMIT").in_stream(&response);
+        let result = commit.send(&cluster, owner, CopyKind::First).await;
+        assert_eq!(
+            result.is_ok(),
+            expected,
+            "{second_count} s, {is_receiving}: {result:?}"
         );
     }
 }

@@ -180,7 +180,7 @@ impl BackendStream {
                 || commit_state == CommitState::Committed
                 || run_count == MAX_CURSOR_RUN_COUNT
             {
-                return Err(convert_cursor_error(error));
+                return Err(convert_cursor_error(error, key.is_some()));
             }
         }
     }
@@ -232,7 +232,9 @@ impl BackendStream {
             .pop();
         let mut result = result.ok_or_else(|| report_invalid_response("it has no result"))?;
         let reservation = result.reservation.take();
-        let response = result.into_result().map_err(convert_cursor_error)?;
+        let response = result
+            .into_result()
+            .map_err(|error| convert_cursor_error(error, key.is_some()))?;
         let chunk = serde_json::from_str(response.get()).map_err(report_invalid_response)?;
         Ok((chunk, reservation))
     }
@@ -252,7 +254,8 @@ pub(super) fn report_invalid_response(cause: impl Display) -> ApiError {
     )))
 }
 
-fn convert_cursor_error(error: Error) -> ApiError {
+/// With `has_key`, `error` follows from the outcome that is recorded for all copies.
+fn convert_cursor_error(error: Error, has_key: bool) -> ApiError {
     let kind = match error.code.as_str() {
         "OUTCOME_UNKNOWN" => ErrorKind::OutcomeUnknown,
         "STREAM_EXPIRED" => ErrorKind::StreamExpired,
@@ -260,8 +263,10 @@ fn convert_cursor_error(error: Error) -> ApiError {
         "UNAVAILABLE" => ErrorKind::Unavailable,
         _ => return ApiError::new(StatusCode::BAD_REQUEST, "CURSOR_FAILED", error.message),
     };
-    let message = error.message;
-    kind.with_message(message).into()
+    ApiError {
+        is_final: has_key && kind == ErrorKind::OutcomeUnknown,
+        ..kind.with_message(error.message).into()
+    }
 }
 
 impl From<ApiError> for Error {

@@ -9,9 +9,8 @@ use axum::response::{IntoResponse, Response};
 use pagefill_client::relay::SenderLimits;
 use pagefill_cluster::{Baton, ClientAttempt, CopyKind, IdempotencyKey};
 use pagefill_format::{Epoch, KeyOrigin, TenantName};
-use pagefill_hrana::keys::{self, Renewal};
+use pagefill_hrana::keys::{self, Heartbeat, Renewal};
 use pagefill_sql::Access;
-use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::authorized::Authorized;
@@ -251,18 +250,15 @@ pub(super) async fn serve_renewal(
     Ok(StatusCode::NO_CONTENT)
 }
 
-#[derive(Deserialize)]
-pub(super) struct Heartbeat {
-    baton: String,
-}
-
 pub(super) async fn serve_heartbeat(
     State(state): State<AppState>,
     Authorized { tenant, body, .. }: Authorized<Heartbeat>,
 ) -> Result<StatusCode, ApiError> {
     let baton = Baton::decode(&body.baton)?;
     if let Some(backend) = state.backend.get_local() {
-        backend.send_heartbeat(&tenant, baton).await?;
+        backend
+            .send_heartbeat(&tenant, baton, body.is_receiving)
+            .await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -303,3 +303,25 @@ async fn failure_after_a_committed_chunk_is_not_retryable() {
     let count: i64 = query_value(&mut connection, "SELECT count(*) FROM t").await;
     assert_eq!(count, 2);
 }
+
+#[tokio::test]
+async fn temporary_table_survives_a_query_that_is_cancelled_after_its_response() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    proxy.lock_state().forwards_repeats = true;
+    let sql = "CREATE TEMP TABLE report AS SELECT 7 AS value";
+    connection.execute(sql, ()).await.unwrap();
+    let fault = Fault {
+        is_forwarded: true,
+        symptom: Symptom::Silence,
+    };
+    for _ in 0..3 {
+        proxy.inject_fault(fault, 1);
+        let query = connection.execute("SELECT 1", ());
+        assert!(proxy.cancel_if_silent(query).await.is_none());
+        assert_eq!(
+            query_value::<i64>(&mut connection, "SELECT value FROM report").await,
+            7
+        );
+    }
+}

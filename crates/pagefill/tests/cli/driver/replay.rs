@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use pagefill_client::relay::{RelayedStream, Sender};
 use pagefill_client::{Connection, ErrorKind};
+use pagefill_cluster::Baton;
+use pagefill_hrana::{Batch, BatchStep, Stmt, StreamRequest};
 
 use super::fault_proxy::{Fault, Proxy, Symptom};
 use super::{Service, TENANT, list_values, query_value};
@@ -315,5 +318,79 @@ async fn refusal_with_retry_after_is_repeated_within_a_limit() {
         (100..=152).contains(&proxy.count_requests()),
         "{}",
         proxy.count_requests()
+    );
+}
+
+#[tokio::test]
+async fn pending_defer_foreign_keys_survives_a_failover_and_lasts_for_one_transaction() {
+    const ORPHAN: &str = "INSERT INTO child VALUES (1)";
+    let statements = [
+        "PRAGMA defer_foreign_keys = ON",
+        "BEGIN",
+        ORPHAN,
+        INSERT,
+        "COMMIT",
+        "BEGIN",
+    ];
+    for failover_index in [1, 3, 5] {
+        let service = Service::start(3, &[]).await;
+        let ([owner, ..], mut connection) = (service.wait_for_group().await, service.connect());
+        run_statements(&mut connection, &["CREATE TABLE child (id REFERENCES t)"]).await;
+        run_statements(&mut connection, &statements[..failover_index]).await;
+        owner.kill().unwrap();
+        run_statements(&mut connection, &statements[failover_index..]).await;
+        let result = connection.execute("INSERT INTO child VALUES (2)", ()).await;
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::Constraint);
+    }
+}
+
+#[tokio::test]
+async fn rollback_loses_no_state_unless_a_temporary_table_was_committed() {
+    for (script, expected) in [
+        ("BEGIN; CREATE TEMP TABLE report (id)", None),
+        (
+            "BEGIN; CREATE TEMP TABLE report (id); COMMIT; BEGIN",
+            Some(ErrorKind::StateLost),
+        ),
+        (
+            "CREATE TEMP TABLE report (id); BEGIN; DROP TABLE report",
+            Some(ErrorKind::StateLost),
+        ),
+    ] {
+        let service = Service::start(3, &[]).await;
+        let ([owner, ..], mut connection) = (service.wait_for_group().await, service.connect());
+        connection.execute_script(script).await.unwrap();
+        connection.rollback().await;
+        owner.kill().unwrap();
+        let result = connection.execute(COUNT_ROWS, ()).await;
+        assert_eq!(result.err().map(|error| error.kind()), expected, "{script}");
+    }
+}
+
+#[tokio::test]
+async fn idle_relayed_transaction_is_replayed_before_a_cursor() {
+    let service = Service::start(3, &["--transaction-idle-timeout", "60s"]).await;
+    let ([owner, ..], config) = (
+        service.wait_for_group().await,
+        service.create_config(TENANT),
+    );
+    let mut stream = RelayedStream::new(&service.client, &config, None, Baton::has_transaction);
+    let (sender, stmt) = (Sender::default(), Stmt::new(COUNT_ROWS, Vec::new()));
+    let begin = vec![StreamRequest::Sequence(
+        "BEGIN; INSERT INTO t DEFAULT VALUES".into(),
+    )];
+    stream.send_pipeline(begin, &sender).await.unwrap();
+    owner.kill().unwrap();
+    // After a shorter pause, any expired transaction is replayed.
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    let steps = vec![BatchStep {
+        condition: None,
+        stmt,
+    }];
+    let response = stream.send_cursor(Batch { steps }, &sender).await.unwrap();
+    let lines = String::from_utf8_lossy(&response.content);
+    assert!(
+        lines.contains(r#"[{"type":"integer","value":"1"}]"#),
+        "{lines}"
     );
 }

@@ -192,3 +192,45 @@ async fn describe_does_not_run_the_statement() {
     );
     assert_eq!(list_values(&mut connection).await, [0; 0]);
 }
+
+#[tokio::test]
+async fn query_many_splits_results_that_exceed_the_response_limit() {
+    let service = Service::start(1, &[]).await;
+    let mut connection = service.connect();
+    connection.execute("BEGIN", ()).await.unwrap();
+    let sql = "INSERT INTO t (value) VALUES (?) RETURNING value, printf('%.20000c', 'x')";
+    let result = connection.query_many(sql, (0..2000_i64).map(|value| [value]));
+    let rows = result.await.unwrap().rows;
+    assert!((rows.iter().map(|row| row.get::<i64>(0).unwrap())).eq(0..2000));
+    connection.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn no_commit_comes_between_a_guard_and_its_statement() {
+    const GUARD: &str = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 3000000)
+        SELECT json_extract('0', iif((SELECT count(*) FROM t) = 0, '$', 'changed')), (SELECT max(i) FROM n)";
+    let service = Service::start(1, &[]).await;
+    let (mut connection, mut writer) = (service.connect(), service.connect());
+    let [guard, query] = [GUARD, "SELECT count(*) FROM t"].map(|sql| Statement::new(sql, ()));
+    let write = async {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        writer.execute(INSERT, [1]).await.unwrap();
+    };
+    match tokio::join!(connection.execute_with_guard(guard, query), write).0 {
+        Ok(result) => assert_eq!(result.rows[0].get(0), Ok(0)),
+        Err(error) => assert!(error.message().contains("changed"), "{error}"),
+    }
+    // As in autocommit mode, OR FAIL keeps the earlier rows.
+    connection
+        .execute("CREATE TEMP TABLE report (id)", ())
+        .await
+        .unwrap();
+    let [guard, insert] = ["SELECT 1", "INSERT OR FAIL INTO t (value) VALUES (2), (1)"]
+        .map(|sql| Statement::new(sql, ()));
+    let error = connection
+        .execute_with_guard(guard, insert)
+        .await
+        .unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Constraint);
+    assert_eq!(list_values(&mut writer).await, [1, 2]);
+}

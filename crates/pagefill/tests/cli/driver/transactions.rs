@@ -178,3 +178,31 @@ async fn rollback_to_a_savepoint_succeeds_in_a_lost_transaction_which_stays_lost
     connection.execute_script(script).await.unwrap();
     assert_eq!(list_values(&mut other).await, [2, 4]);
 }
+
+#[tokio::test]
+async fn only_a_write_to_the_tenant_waits_for_the_write_lock() {
+    let service = Service::start(1, &["--transaction-idle-timeout", "60s"]).await;
+    let (mut connection, mut writer) = (service.connect(), service.connect());
+    // After the rollback, the server wrongly expects `t` to be a temporary table.
+    let script = "CREATE TEMP TABLE report (id); BEGIN; CREATE TEMP TABLE t (value); ROLLBACK";
+    connection.execute_script(script).await.unwrap();
+    let script = "BEGIN; INSERT INTO t (value) VALUES (1)";
+    writer.execute_script(script).await.unwrap();
+    for sql in ["INSERT INTO report VALUES (1)", "UPDATE report SET id = 2"] {
+        assert_eq!(
+            connection
+                .execute(sql, ())
+                .await
+                .unwrap()
+                .affected_row_count,
+            1
+        );
+    }
+    let commit = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        writer.commit().await.unwrap();
+    };
+    let insert = connection.execute("INSERT INTO t (value) SELECT max(value) + 1 FROM t", ());
+    tokio::join!(insert, commit).0.unwrap();
+    assert_eq!(list_values(&mut writer).await, [1, 2]);
+}
