@@ -15,7 +15,7 @@ from support.proxy import start_proxy
 from support.sql import build_count_query
 from support.tenant import start_group
 
-CASES = [Case(bug=388, expected_failure="expected no wait", intermittent="it measures a duration or a rate")]
+CASES = [Case(bug=388)]
 RESOURCES = Resources(cores=1)
 
 

@@ -10,7 +10,7 @@ use pagefill_format::{
     IdempotencyRecord, KeyId, KeyLookup, KeyOutcome, MAX_KEY_TIME_LEAD_MS, RequestId, TenantName,
     Txid,
 };
-use pagefill_protocol::keys::{Decision, KeyTable, Submission};
+use pagefill_protocol::keys::{CopyKind, Decision, KeyTable, Submission};
 use pagefill_runtime::SingleFlight;
 use pagefill_storage::{LogHead, StorageError, run_blocking};
 use pagefill_volume::Change;
@@ -40,6 +40,9 @@ use crate::{
 
 /// A larger response to a request without a key is not recorded.
 pub(super) const MAX_RECORDED_RESPONSE_BYTES: usize = 16 << 10;
+/// A running copy may continue for this long while its settlement waits. Every request of the settling
+/// driver or proxy waits too.
+const ABANDONED_COPY_TIMEOUT: Duration = Duration::from_millis(250);
 /// No event announces that an entry without a transaction is durable.
 const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -293,16 +296,15 @@ impl Executor {
         }
     }
 
+    /// Returns the lease of the copy that holds the lock of the key `name`.
+    fn find_running_copy(&self, owner: &Owner, name: u64) -> Option<Arc<RequestLease>> {
+        let request_id = (owner.get_sessions().keys.table.lock()).get_running_copy(name)?;
+        self.peers.leases.find_lease(request_id)
+    }
+
     pub fn handle_renewal(&self, tenant: &TenantName, name: u64, deadline_ms: u64) -> Reply {
-        let request_id = (self.replicas.find_owner(tenant)).and_then(|(_, owner)| {
-            owner
-                .get_sessions()
-                .keys
-                .table
-                .lock()
-                .get_running_copy(name)
-        });
-        let Some(lease) = request_id.and_then(|id| self.peers.leases.find_lease(id)) else {
+        let owner = self.replicas.find_owner(tenant);
+        let Some(lease) = owner.and_then(|(_, owner)| self.find_running_copy(&owner, name)) else {
             return Reply::Refused;
         };
         lease.renew_key_deadline(|| {
@@ -421,6 +423,12 @@ impl Executor {
                         () = sleep_until(deadline) => {
                             let message = "another copy of the request is still running";
                             return Err(report_failure(ErrorKind::OutcomeUnknown, message));
+                        }
+                        () = sleep(ABANDONED_COPY_TIMEOUT), if key.copy.kind == CopyKind::Settle => {
+                            if let Some(lease) = self.find_running_copy(owner, name) {
+                                lease.stop_write();
+                            }
+                            continue;
                         }
                     }
                 }

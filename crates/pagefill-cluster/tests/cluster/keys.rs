@@ -475,6 +475,33 @@ async fn settlement_of_an_answered_query_restores_only_its_own_baton() {
     assert_eq!(response["results"][0]["type"], "ok", "{response}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn settlement_stops_the_statements_after_a_commit() {
+    const ENDLESS_QUERY: &str =
+        "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n";
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    let mut request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    let query = serde_json::json!({"type": "execute", "stmt": {"sql": ENDLESS_QUERY}});
+    (request.body["requests"].as_array_mut().unwrap()).insert(1, query);
+    let settle = async {
+        sleep(Duration::from_millis(500)).await;
+        request.send(&cluster, 0, Settle).await
+    };
+    let (_, settlement) = tokio::join!(request.send(&cluster, 0, First), settle);
+    // On a slow machine, the settlement can precede the copy's commit.
+    match &settlement {
+        Ok(response) => {
+            let message = response["results"][1]["error"]["message"].as_str().unwrap();
+            assert!(message.contains("was cancelled"), "{response}");
+        }
+        Err(kind) => assert_eq!(*kind, ErrorKind::NotApplied),
+    }
+    assert_eq!(
+        cluster.count_rows(0).await.unwrap(),
+        u64::from(settlement.is_ok())
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn peers_confirm_reads_while_the_owner_runs_timed_writes() {
     let cluster = Cluster::start(3, Durability::Bucket).await;

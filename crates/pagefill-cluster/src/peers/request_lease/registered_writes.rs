@@ -123,7 +123,12 @@ impl RequestLease {
         *renewed_deadline = deadline.max(*renewed_deadline);
     }
 
-    /// Returns whether the request's run has committed, and has outlasted `LOST_WRITE_TIMEOUT`.
+    /// Cancels the remaining statements of the request's run. Its commits stay.
+    pub fn stop_write(&self) {
+        self.must_stop_write.store(true, Relaxed);
+    }
+
+    /// Returns whether the request's run has committed and outlasted `LOST_WRITE_TIMEOUT`, or `stop_write` was called.
     pub fn must_stop_write(&self) -> bool {
         self.must_stop_write.load(Relaxed)
     }
