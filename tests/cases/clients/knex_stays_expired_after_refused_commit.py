@@ -12,16 +12,8 @@ from support.clients import build_node_command, create_tenant, run_client, start
 
 CASES = [
     Case(bug=249, expected_failure=r"commit_code='SQLITE_CONSTRAINT' to succeed, got .*'STREAM_EXPIRED'\]"),
-    Case(
-        bug=249,
-        flags="--timeout",
-        expected_failure=r"commit_code='TRANSACTION_TIMEOUT' to succeed, got .*'STREAM_EXPIRED'\]",
-    ),
-    Case(
-        bug=249,
-        flags="--raise",
-        expected_failure=r"commit_code='TRANSACTION_ABORTED' to succeed, got .*'STREAM_EXPIRED'\]",
-    ),
+    Case(bug=249, flags="--timeout"),
+    Case(bug=249, flags="--raise"),
 ]
 
 CLIENT_SOURCE = """

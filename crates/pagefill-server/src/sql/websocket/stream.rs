@@ -423,6 +423,18 @@ impl StreamTask {
         self.is_connection_modified |= effects.may_modify_connection;
         expected.apply_boundaries(&effects.boundaries);
         self.update_drain();
+        // These codes say that the transaction is gone. Some clients send no ROLLBACK after a COMMIT.
+        if let Some(error) = error
+            && matches!(&*error.code, "TRANSACTION_TIMEOUT" | "TRANSACTION_ABORTED")
+            && self.stream.has_transaction()
+            && is_lone_end(effects)
+        {
+            self.transaction = None;
+            self.failure = Some(Failure {
+                error: error.clone(),
+                recovery: Recovery::BeginOrRollback,
+            });
+        }
         if !self.stream.has_transaction() && expected.is_opened() {
             let step_error = Error::new("SQLITE_ERROR", "a batch did not open its transaction");
             self.abort_transaction(error.unwrap_or(&step_error));
@@ -539,8 +551,7 @@ impl StreamTask {
     fn allow_begin_after_commit(&mut self, effects: &StreamEffects) {
         if let Some(failure) = &mut self.failure
             && failure.recovery == Recovery::RollbackUntilCommit
-            && effects.statement_count == 1
-            && effects.boundaries == [Boundary::End]
+            && is_lone_end(effects)
         {
             failure.recovery = Recovery::BeginOrRollback;
         }
@@ -565,6 +576,10 @@ impl StreamTask {
         };
         self.failure.get_or_insert(Failure { error, recovery });
     }
+}
+
+fn is_lone_end(effects: &StreamEffects) -> bool {
+    effects.statement_count == 1 && effects.boundaries == [Boundary::End]
 }
 
 fn encode_response(response: &StreamResponse) -> String {
