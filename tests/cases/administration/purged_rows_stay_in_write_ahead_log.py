@@ -8,7 +8,7 @@ import time
 from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 
-CASES = [Case(bug=440, expected_failure="expected no row")]
+CASES = [Case(bug=440)]
 
 MARKER = "personal-data-of-a-purged-tenant"
 

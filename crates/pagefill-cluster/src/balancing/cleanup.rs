@@ -90,6 +90,7 @@ impl Balancer {
     }
 
     /// Like `erase_deleted_tenant`, and first closes a replica that has yet to learn of its deletion.
+    /// Also erases its entries in the write-ahead log.
     pub async fn erase_purged_tenant(&self, tenant: &TenantName) {
         // An open that is in progress may have read the manifest before the deletion.
         drop(self.replicas.lock_directory(tenant).await);
@@ -102,6 +103,7 @@ impl Balancer {
             }
         }
         self.erase_deleted_tenant(tenant).await;
+        self.replication.erase_logged_entries(tenant).await;
     }
 
     /// Deletes the directory of `tenant` if it holds the data of a deleted tenant. An open replica

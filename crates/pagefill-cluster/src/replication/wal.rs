@@ -4,6 +4,7 @@
 //! after a restart, to supply entries to whoever seals their epoch. A log that is missing, damaged
 //! or older than its mark in the bucket supplies nothing.
 
+mod erasure;
 mod file;
 pub(crate) mod mark;
 mod memberships;
@@ -34,6 +35,7 @@ use crate::{
         Replication,
         group::GroupDriver,
         wal::{
+            erasure::Erasures,
             file::{LogFiles, Run},
             mark::{LogPosition, Mark, MarkWriter},
             memberships::{Memberships, create_records},
@@ -60,6 +62,7 @@ struct State<W = Arc<GroupDriver>> {
     /// entry itself, so a stalled disk keeps none in memory that is in the bucket.
     queue: BTreeMap<TenantName, ((Epoch, u64), W)>,
     memberships: Memberships,
+    erasures: Erasures,
     /// The memory that the entries of `runs` take.
     byte_count: u64,
 }
@@ -71,6 +74,7 @@ impl<W> Default for State<W> {
             runs: BTreeMap::new(),
             queue: BTreeMap::new(),
             memberships: Memberships::default(),
+            erasures: Erasures::default(),
             byte_count: 0,
         }
     }
@@ -167,6 +171,8 @@ fn compute_write_timeout(runs: &[Run]) -> Duration {
 pub(crate) struct WriteAheadLog {
     state: Mutex<State>,
     batch_due: Notify,
+    erasure_due: Notify,
+    ended_erasure_count: watch::Sender<u64>,
     /// Set while files that could not be read at the start may still exist.
     is_unread: AtomicBool,
     /// Whether the server has run before, on whichever disk.
@@ -213,6 +219,9 @@ impl WriteAheadLog {
         }
         recovered.incarnations.push(incarnation);
         recovered.memberships.recovered = tenants;
+        if files.has_written_bytes() {
+            recovered.erasures.record_unknown_entries();
+        }
         *self.state.lock() = recovered;
         self.is_unread.store(files.has_read_error, Relaxed);
         (files, missing_logs)
@@ -370,6 +379,7 @@ impl Replication {
             .spawn(self.clone().run_log_writer(files, marks));
         self.process
             .spawn(Self::run_marks(mark_writer, unwritten_marks));
+        self.process.spawn(self.clone().run_erasures());
 
         Ok(())
     }
@@ -384,6 +394,14 @@ impl Replication {
                 (history.lock()).begin_log_write(Instant::now() + WRITE_TIMEOUT);
                 files = run_blocking(move || (files.reserve_next_part(), files).1).await;
                 history.lock().end_log_write();
+            } else if files.is_erasing() {
+                (history.lock()).begin_log_write(Instant::now() + WRITE_TIMEOUT);
+                let result;
+                (result, files) = run_blocking(move || (files.erase_next_part(), files)).await;
+                history.lock().end_log_write();
+                if !files.is_erasing() {
+                    self.wal.end_erasure(result);
+                }
             } else {
                 batch_due.await;
             }
@@ -397,11 +415,15 @@ impl Replication {
                 let tenants = std::mem::take(&mut state.memberships.queue);
                 let mut runs = create_records(&tenants, &state.runs);
                 runs.extend(queue.iter().map(|(run, _)| run.clone()));
-                if runs.is_empty() && !has_failed {
+                if state.erasures.begin_requested_erasure() {
+                    files.begin_erasure();
+                } else if runs.is_empty() && !has_failed {
                     continue;
                 }
                 let snapshot = files.needs_snapshot().then(|| state.copy_snapshot());
-                (queue, snapshot.unwrap_or((None, runs)))
+                let batch = snapshot.unwrap_or((None, runs));
+                state.erasures.record_batch(&batch.1);
+                (queue, batch)
             };
             (history.lock()).begin_log_write(Instant::now() + compute_write_timeout(&runs));
             let write = move || (files.write_batch(incarnations, runs), files);

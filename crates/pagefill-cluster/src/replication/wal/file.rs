@@ -11,6 +11,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Read, Write},
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
@@ -25,6 +26,8 @@ const BLOCK_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 8;
 /// A batch waits for one such step at most. Where allocation writes zeros, all steps take 50 ms or more.
 const RESERVATION_STEP_BYTES: u64 = 1 << 20;
+/// A batch waits for the write and the sync of one such step at most.
+const ERASURE_STEP_BYTES: u64 = 1 << 20;
 /// A snapshot can hold the backlogs of a store outage, so a batch is written in parts of this size.
 const MAX_BUFFER_BYTES: usize = 4 << 20;
 
@@ -169,6 +172,10 @@ pub(super) struct LogFiles {
     /// That file, its end, and the length at which it is replaced. `None` after an error.
     active: Option<(File, u64, u64)>,
     reservation: Reservation,
+    /// The end of what has been written to each file since the last erasure began.
+    written_lengths: [u64; 2],
+    /// What the running erasure has yet to overwrite in each file, unless later batches do.
+    unerased_ranges: [Range<u64>; 2],
     /// False until this process has synced the file at `active_index`, which the previous one may not have.
     is_active_synced: bool,
     /// That of the last batch. A new one would cost a page fault for each block.
@@ -189,6 +196,7 @@ impl LogFiles {
             ["0", "1", "synced"].map(|suffix| directory.join(format!("{log_id:016x}.{suffix}")));
         let paths = [first_path, second_path];
         let (mut batches, mut file_ids, mut is_readable) = (BTreeMap::new(), [None; 2], true);
+        let mut written_lengths = [0; 2];
         for (index, path) in paths.iter().enumerate() {
             let contents;
             (file_ids[index], contents) = read_file(path).unwrap_or_else(|error| {
@@ -196,6 +204,7 @@ impl LogFiles {
                 is_readable = false;
                 Default::default()
             });
+            written_lengths[index] = contents.len() as u64;
             let parsed = parse_batches(&contents, log_id).into_iter();
             batches.extend(parsed.map(|batch| (batch.sequence, (index, batch))));
         }
@@ -227,6 +236,8 @@ impl LogFiles {
             active_index,
             active: None,
             reservation: Reservation::NotStarted,
+            written_lengths,
+            unerased_ranges: Default::default(),
             is_active_synced: false,
             buffer: Vec::new(),
         };
@@ -309,6 +320,52 @@ impl LogFiles {
         }
     }
 
+    /// Returns whether an erasure would overwrite anything.
+    pub fn has_written_bytes(&self) -> bool {
+        self.written_lengths != [0; 2]
+    }
+
+    /// Makes the next batch a snapshot. Once that is durable, `erase_next_part` overwrites all earlier batches.
+    pub fn begin_erasure(&mut self) {
+        // One block at least, so that a step follows.
+        let lengths = std::mem::take(&mut self.written_lengths);
+        self.unerased_ranges = lengths.map(|length| 0..length.max(BLOCK_BYTES as u64));
+        self.active = None;
+    }
+
+    /// Returns whether `erase_next_part` has work left.
+    pub fn is_erasing(&self) -> bool {
+        self.unerased_ranges.iter().any(|range| !range.is_empty())
+    }
+
+    /// Durably writes zeros over a part of what the files held at `begin_erasure`. The last batch must
+    /// have succeeded. An error ends the erasure.
+    ///
+    /// A truncation would lose the reserved space, and make each later sync extend the file.
+    pub fn erase_next_part(&mut self) -> io::Result<()> {
+        let (_, active_length, _) = self.active.as_ref().expect("a snapshot is durable");
+        let range = &mut self.unerased_ranges[self.active_index];
+        range.start = range.start.max(*active_length);
+        let Some(index) = (self.unerased_ranges.iter()).position(|range| !range.is_empty()) else {
+            return Ok(());
+        };
+        let Range { start, end } = self.unerased_ranges[index];
+        let result = self.open_known_file(index).and_then(|file| {
+            let end = end.min(file.metadata()?.len());
+            let zeros = vec![0; end.saturating_sub(start).min(ERASURE_STEP_BYTES) as usize];
+            file.write_all_at(&zeros, start)?;
+            file.sync_data()
+        });
+        self.unerased_ranges[index].start += ERASURE_STEP_BYTES;
+        if result.is_err() {
+            let ranges = std::mem::take(&mut self.unerased_ranges);
+            for (length, range) in self.written_lengths.iter_mut().zip(ranges) {
+                *length = range.end.max(*length);
+            }
+        }
+        result
+    }
+
     /// Writes and syncs one batch. It is a snapshot if `incarnations` is given.
     pub fn write_batch(
         &mut self,
@@ -353,6 +410,7 @@ impl LogFiles {
                 (index, (file, 0, max_length))
             }
         };
+        self.written_lengths[index] = self.written_lengths[index].max(offset + length);
         self.buffer.clear();
         let mut writer = BlockWriter {
             file: &file,
@@ -510,6 +568,42 @@ mod tests {
         let (_, batches) = LogFiles::open(directory.path(), LOG_ID, 0, INCARNATION + 1);
         let actual = batches.unwrap().into_iter().map(|batch| batch.incarnations);
         assert!(actual.eq([Some(incarnations), None]));
+    }
+
+    /// The files may take turns during an erasure, and the process may end after any step.
+    #[test]
+    fn erasure_removes_all_earlier_batches_and_no_later_one() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..4 {
+            let directory = tempfile::tempdir().unwrap();
+            let byte_count = 5 * ERASURE_STEP_BYTES;
+            let mut files = LogFiles::open(directory.path(), LOG_ID, byte_count, INCARNATION).0;
+            let write_batch = |files: &mut LogFiles, name: &str, run_count| {
+                let run = Run {
+                    tenant: name.repeat(10).parse().unwrap(),
+                    epoch: Epoch::ZERO,
+                    first_index: 0,
+                    entries: Vec::new(),
+                };
+                let incarnations = files.needs_snapshot().then(|| vec![INCARNATION]);
+                files
+                    .write_batch(incarnations, vec![run; run_count])
+                    .unwrap();
+            };
+            (0..40).for_each(|_| write_batch(&mut files, "purged", random.usize(..5000)));
+            files.begin_erasure();
+            while files.is_erasing() {
+                for _ in 0..random.u8(1..8) {
+                    write_batch(&mut files, "active", random.usize(..5000));
+                }
+                files.erase_next_part().unwrap();
+                let sequences = read_sequences(directory.path(), LOG_ID).unwrap();
+                assert_eq!(sequences.last(), Some(&files.sequence));
+            }
+            for contents in files.paths.iter().map(|path| fs::read(path).unwrap()) {
+                assert!(!contents.windows(6).any(|bytes| bytes == b"purged"));
+            }
+        }
     }
 
     #[test]
