@@ -13,7 +13,7 @@
 - A peer's request for pages waits 500 ms, and then gets none; the peer reads the bucket.
 - A closure held the tenant's directory, so the tenant could not open on that server again. It goes on in the background after 5 s. A later volume of that directory adopts no files and writes nothing until it ends, and serves from memory as on a failed disk.
 
-A merge of layers, `POST checkpoint` and the last sync of a shutdown still wait for the disk. A disk whose reads stall, or a file system that makes a read wait for a stalled write to the same file, still blocks those reads.
+[Bug 502](502-stalled-disk-blocks-merges-and-shutdown.md) bounds the waits of merges, `POST checkpoint` and a shutdown. A disk whose reads stall, or a file system that makes a read wait for a stalled write to the same file, still blocks those reads.
 
 **Tests:** `stalled_rename_blocks_no_read` and `stalled_write_blocks_no_peer_and_no_later_volume_of_the_directory`, in `crates/pagefill-volume/tests/volume/lost_writes.rs`.
 

@@ -1,11 +1,13 @@
-# Bug 212: a write that waited for a stalled `TMPDIR` kept the write lock
+# Bug 212: a write that waited for a stalled disk kept the write lock
 
-- **Status:** narrowed. It is open for the limits below.
+- **Status:** fixed, with the limit below.
 - **Found by:** a model-run check of disk faults.
-- **Case:** `tests/cases/local_disk/stalled_sort_keeps_write_lock.py`, also with `--vacuum`. With `--repeated` it is an expected failure.
-- **Symptom:** with `TMPDIR` frozen, one `CREATE INDEX` failed the tenant's other writes with `OVERLOADED` for 30 s. A `VACUUM` did so until the disk resumed.
-- **Cause:** a call on a file cannot be interrupted. Only the statement timeout took the lock away, and not from a `VACUUM`.
-- **Fix:** a statement loses the lock once one call on a temporary file has taken 5 s, by the means of bug 52. When the disk resumes, its transaction fails with `SQLITE_INTERRUPT`. A query outside a write transaction, and a `VACUUM` that has committed, still succeed. In 45 s of the case no write failed, and the slowest took 5.6 s.
-- **Test:** `crates/pagefill-cluster/tests/stalled_temporary_file.rs`.
-- **Cost:** such a write used to survive a stall of up to 30 s.
-- **Limits:** the statement itself, and its thread, still wait for the disk. Each one holds the lock for 5 s, so two in a row can fail a waiting write. A stall that begins inside a commit, a rollback or a savepoint statement, or at the last write of a cursor's file, still keeps the lock. `stalled_transaction_end_keeps_write_lock.py` has an expected failure for each.
+- **Cases:** `stalled_sort_keeps_write_lock.py` and `stalled_transaction_end_keeps_write_lock.py` in `tests/cases/local_disk/`.
+- **Symptom:** with `TMPDIR` frozen, one `CREATE INDEX` failed the tenant's other writes with `OVERLOADED` for 30 s. A `VACUUM`, a commit, a rollback or a spill to a frozen data disk did so until the disk resumed, also after `cancel`.
+- **Cause:** a call on a file cannot be interrupted.
+- **First fix:** another thread took the lock from a statement whose call had run for 5 s. It could not do so inside a commit or a rollback, or while the statement held its database file, as in a spill. Each further statement stalled for its own 5 s, and its error named `TMPDIR` for any disk.
+- **Fix:** SQL's temporary files and spills are `BufferedFile`s. Writes collect in 1 MiB of memory, and another thread flushes them. A read uses that thread only if `RWF_NOWAIT` misses the kernel's cache. The statement stops waiting after 5 s if a writer waits for it, after 1 s if it is cancelled, and otherwise after 30 s. It then fails as on any disk error. The time counts from the start of the stall, and no call begins while an abandoned one runs. A truncation uses no disk, since SQLite truncates a journal after the commit. Files are closed in the background.
+- **Not built:** a thread switch for each call, which costs several times the write of one page.
+- **Tests:** `crates/pagefill-cluster/tests/stalled_temporary_file.rs`, which now requires the statements to end during the stall, and `stalled_data_disk_fails_a_spilled_transaction_and_releases_the_write_lock`.
+- **Cost:** up to 1 MiB of memory for each temporary file. A query used to outlast any stall. The CPU time of a flush is not charged to its tenant.
+- **Limit:** on a file system without `RWF_NOWAIT`, such as overlayfs, a read of a temporary file has no timeout.

@@ -18,27 +18,27 @@ use support::{execute_sql, start_cluster};
 use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// 4 MB, which is more than SQLite caches or sorts in memory.
+/// 6 MB, which is more than SQLite caches or sorts in memory, and than a file buffers.
 const CREATE_TABLE: &str = "CREATE TABLE item AS
     WITH RECURSIVE series(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM series LIMIT 4000)
-    SELECT randomblob(1000) AS body FROM series";
+    SELECT randomblob(1500) AS body FROM series";
 const INSERT: &str = "INSERT INTO item VALUES (1)";
 const SORT: &str = "SELECT length(body) FROM item ORDER BY body LIMIT 1 OFFSET 3999";
 const READ_STATE: &str = "SELECT format('%d rows, %d objects, %s', (SELECT count(*) FROM item),
     (SELECT count(*) FROM sqlite_schema), integrity_check) FROM pragma_integrity_check";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn statement_that_waits_for_a_temporary_file_loses_the_write_lock() {
+async fn statement_that_waits_for_a_temporary_file_fails_and_releases_the_write_lock() {
     // The statements of a request, their results, and the number of rows that they commit.
     let cases: [(&[&str], &str, u32); 4] = [
-        (&["CREATE INDEX i ON item (body)"], "SQLITE_INTERRUPT", 0),
-        (&["VACUUM"], "SQLITE_INTERRUPT", 0),
+        (&["CREATE INDEX i ON item (body)"], "SQLITE_IOERR", 0),
+        (&["VACUUM"], "SQLITE_IOERR", 0),
         (
             &["BEGIN", INSERT, SORT, "COMMIT"],
-            "OK OK SQLITE_INTERRUPT TRANSACTION_ABORTED",
+            "OK OK SQLITE_IOERR TRANSACTION_ABORTED",
             0,
         ),
-        (&[INSERT, SORT], "OK OK", 1),
+        (&[INSERT, SORT], "OK SQLITE_IOERR", 1),
     ];
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (_network, nodes) = start_cluster(directory.path(), 1).await;
@@ -68,14 +68,16 @@ async fn statement_that_waits_for_a_temporary_file_loses_the_write_lock() {
     let other_writes = async {
         (timeout(TIMEOUT, fault.wait_for_stalled_calls(cases.len())).await).unwrap();
         let writes = (tenants.iter()).map(|tenant| execute_sql(node, tenant, INSERT));
-        let results = timeout(TIMEOUT, join_all(writes)).await;
-        drop(fault);
-        for result in results.unwrap() {
+        for result in timeout(TIMEOUT, join_all(writes)).await.unwrap() {
             result.unwrap();
         }
     };
-    let (codes, ()) = tokio::join!(stalled_requests, other_writes);
-    assert_eq!(codes, cases.map(|case| case.1));
+    let (codes, ()) = tokio::join!(timeout(TIMEOUT, stalled_requests), other_writes);
+    assert_eq!(
+        codes.expect("a request has waited for the disk"),
+        cases.map(|case| case.1)
+    );
+    drop(fault);
     for (tenant, (.., row_count)) in tenants.iter().zip(cases) {
         let state = execute_sql(node, tenant, READ_STATE).await.unwrap();
         let expected = format!("{} rows, 1 objects, ok", 4001 + row_count);

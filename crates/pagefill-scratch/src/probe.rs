@@ -1,42 +1,23 @@
 //! Finds out whether a disk takes writes, without blocking on one that has stalled.
 
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::{os::unix::fs::FileExt, path::Path, time::Duration};
 
-use parking_lot::Mutex;
+use crate::disk_call::{CallKind, StallScope, find_stall_start, run_disk_call};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The directory and the start of each probe that has not returned.
-static PENDING_PROBES: Mutex<Vec<(PathBuf, Instant)>> = Mutex::new(Vec::new());
-
-/// Returns whether a new file in `directory` takes a write within `TIMEOUT`. While an earlier probe
+/// Returns whether a new file in `directory` takes a write within `TIMEOUT`. While an earlier write
 /// is overdue it returns false at once, so a stalled disk holds few threads.
 pub fn is_directory_writable(directory: &Path) -> bool {
-    let probe = (directory.to_owned(), Instant::now());
-    {
-        let mut probes = PENDING_PROBES.lock();
-        if (probes.iter()).any(|(path, start)| path == directory && start.elapsed() >= TIMEOUT) {
-            return false;
-        }
-        probes.push(probe.clone());
-    }
-    let (sender, receiver) = mpsc::channel();
-    let remove_probe = |probe: &(PathBuf, Instant)| PENDING_PROBES.lock().retain(|p| p != probe);
-    let thread = std::thread::Builder::new().spawn({
-        let probe = probe.clone();
-        move || {
-            let result =
-                tempfile::tempfile_in(&probe.0).and_then(|file| file.write_all_at(&[1], 0));
-            remove_probe(&probe);
-            _ = sender.send(result.is_ok());
-        }
-    });
-    let Ok(thread) = thread else {
-        remove_probe(&probe);
-        return false;
-    };
-    (receiver.recv_timeout(TIMEOUT)).is_ok_and(|is_writable| thread.join().is_ok() && is_writable)
+    let (_scope, path) = (
+        StallScope::enter(|duration| duration >= TIMEOUT),
+        directory.to_owned(),
+    );
+    let write = move || tempfile::tempfile_in(path)?.write_all_at(&[1], 0);
+    run_disk_call(directory, CallKind::Write, write).is_ok()
+}
+
+/// Returns for how long an abandoned write in `directory`, such as a probe, has been running. It never blocks.
+pub fn measure_write_stall(directory: &Path) -> Option<Duration> {
+    find_stall_start(directory, CallKind::Write).map(|started_at| started_at.elapsed())
 }

@@ -3,18 +3,18 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{self, Read, Write},
+    io::{self, IoSliceMut, Read, Write},
+    mem::ManuallyDrop,
     os::unix::fs::FileExt,
     sync::{Arc, LazyLock},
 };
 
 use crc_fast::crc32_iscsi;
 use parking_lot::RwLock;
-
-use crate::FileCall;
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 /// Each block has one checksum. A write to a part of a block reads and verifies the rest.
-const BLOCK_BYTES: usize = 4096;
+pub(crate) const BLOCK_BYTES: usize = 4096;
 /// Checksums are allocated in groups, so that a sparse file needs little memory.
 const BLOCKS_PER_GROUP: u64 = 64;
 
@@ -30,9 +30,27 @@ fn compute_block_checksum(block: &[u8]) -> u32 {
 }
 
 /// Returns the index of the block that contains `offset`, and the offset within that block.
-fn split_offset(offset: u64) -> (u64, usize) {
+pub(crate) fn split_offset(offset: u64) -> (u64, usize) {
     let block_bytes = BLOCK_BYTES as u64;
     (offset / block_bytes, (offset % block_bytes) as usize)
+}
+
+/// Fills a buffer from an offset of a file.
+type ReadBytes = fn(&File, &mut [u8], u64) -> io::Result<()>;
+
+/// Fails with `ErrorKind::WouldBlock` if the file system reports that the bytes are not in the kernel's cache.
+fn read_without_waiting(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    match preadv2(
+        file,
+        &mut [IoSliceMut::new(bytes)],
+        offset,
+        ReadWriteFlags::NOWAIT,
+    ) {
+        Ok(length) if length == bytes.len() => Ok(()),
+        Ok(_) | Err(Errno::AGAIN) => Err(io::ErrorKind::WouldBlock.into()),
+        // Such as tmpfs and overlayfs, which refuse the flag.
+        Err(_) => file.read_exact_at(bytes, offset),
+    }
 }
 
 /// What the file must contain.
@@ -63,11 +81,17 @@ impl ExpectedContents {
     }
 
     /// Fills `blocks` with whole, verified blocks from `first_index` on, and with zeros past `length`.
-    fn read_blocks(&self, file: &File, first_index: u64, blocks: &mut [u8]) -> io::Result<()> {
+    fn read_blocks(
+        &self,
+        file: &File,
+        read: ReadBytes,
+        first_index: u64,
+        blocks: &mut [u8],
+    ) -> io::Result<()> {
         let offset = first_index * BLOCK_BYTES as u64;
         let stored_length = self.length.saturating_sub(offset).min(blocks.len() as u64);
         let (stored, padding) = blocks.split_at_mut(stored_length as usize);
-        file.read_exact_at(stored, offset)?;
+        read(file, stored, offset)?;
         padding.fill(0);
         for (index, block) in (first_index..).zip(blocks.chunks(BLOCK_BYTES)) {
             let (expected, actual) = (self.get_checksum(index), compute_block_checksum(block));
@@ -82,6 +106,26 @@ impl ExpectedContents {
         }
         Ok(())
     }
+
+    /// Fills `buffer` up to the end of the file, and returns the number of bytes read.
+    fn read_range(
+        &self,
+        file: &File,
+        read: ReadBytes,
+        buffer: &mut [u8],
+        offset: u64,
+    ) -> io::Result<usize> {
+        let length = (self.length.saturating_sub(offset)).min(buffer.len() as u64) as usize;
+        let (first_index, start) = split_offset(offset);
+        if length == 0 || (start == 0 && length.is_multiple_of(BLOCK_BYTES)) {
+            self.read_blocks(file, read, first_index, &mut buffer[..length])?;
+        } else {
+            let mut blocks = vec![0; (start + length).next_multiple_of(BLOCK_BYTES)];
+            self.read_blocks(file, read, first_index, &mut blocks)?;
+            buffer[..length].copy_from_slice(&blocks[start..start + length]);
+        }
+        Ok(length)
+    }
 }
 
 /// A file that only this value writes. Its checksums take about 0.1% of its size in memory.
@@ -89,28 +133,42 @@ impl ExpectedContents {
 /// Invariant: a read returns the bytes of the last successful write to that range, zeros if there
 /// was none, or an error.
 pub struct VerifiedFile {
-    file: Arc<File>,
+    file: ManuallyDrop<Arc<File>>,
+    is_unlinked: bool,
     expected: RwLock<ExpectedContents>,
+}
+
+impl Drop for VerifiedFile {
+    /// Closing an unlinked file frees its blocks, which can take seconds, or stall like a write.
+    fn drop(&mut self) {
+        // SAFETY: nothing uses the field afterwards.
+        let file = unsafe { ManuallyDrop::take(&mut self.file) };
+        if self.is_unlinked {
+            // Without a thread, the closure and its file are dropped here.
+            _ = std::thread::Builder::new().spawn(move || drop(file));
+        }
+    }
 }
 
 impl VerifiedFile {
     /// `file` must be empty, and open for reading and writing.
     pub fn new(file: File) -> Self {
         Self {
-            file: file.into(),
+            file: ManuallyDrop::new(file.into()),
+            is_unlinked: false,
             expected: RwLock::default(),
         }
     }
 
     /// Creates an unlinked file in `TMPDIR`.
     pub fn create_unlinked() -> io::Result<Self> {
-        let _call = FileCall::begin_call();
-        tempfile::tempfile().map(Self::new)
+        Self::create_unlinked_in(&tempfile::env::temp_dir())
     }
 
     pub fn create_unlinked_in(directory: &std::path::Path) -> io::Result<Self> {
-        let _call = FileCall::begin_call();
-        tempfile::tempfile_in(directory).map(Self::new)
+        let mut file = Self::new(tempfile::tempfile_in(directory)?);
+        file.is_unlinked = true;
+        Ok(file)
     }
 
     /// Returns the file, for calls that neither read nor change its contents, such as `fallocate`.
@@ -122,13 +180,22 @@ impl VerifiedFile {
         self.expected.read().length
     }
 
+    pub(crate) fn is_being_written(&self) -> bool {
+        self.expected.is_locked_exclusive()
+    }
+
+    /// Fails with `ErrorKind::WouldBlock` where it would wait for the disk or for a write. `bytes` lie within the file.
+    pub(crate) fn read_cached_bytes(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let expected = self.expected.try_read().ok_or(io::ErrorKind::WouldBlock)?;
+        (expected.read_range(&self.file, read_without_waiting, bytes, offset)).map(drop)
+    }
+
     pub fn set_length(&self, length: u64) -> io::Result<()> {
-        let _call = FileCall::begin_call();
         let mut expected = self.expected.write();
         let (last_index, last_length) = split_offset(length);
         let (is_truncated, mut last_block) = (length < expected.length, [0; BLOCK_BYTES]);
         if is_truncated && last_length > 0 {
-            expected.read_blocks(&self.file, last_index, &mut last_block)?;
+            expected.read_blocks(&self.file, File::read_exact_at, last_index, &mut last_block)?;
         }
         self.file.set_len(length)?;
         if is_truncated {
@@ -155,23 +222,11 @@ impl VerifiedFile {
 impl FileExt for VerifiedFile {
     /// Fills `buffer` up to the end of the file.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let _call = FileCall::begin_call();
-        let expected = self.expected.read();
-        let length = (expected.length.saturating_sub(offset)).min(buffer.len() as u64) as usize;
-        let (first_index, start) = split_offset(offset);
-        if length == 0 || (start == 0 && length.is_multiple_of(BLOCK_BYTES)) {
-            expected.read_blocks(&self.file, first_index, &mut buffer[..length])?;
-        } else {
-            let mut blocks = vec![0; (start + length).next_multiple_of(BLOCK_BYTES)];
-            expected.read_blocks(&self.file, first_index, &mut blocks)?;
-            buffer[..length].copy_from_slice(&blocks[start..start + length]);
-        }
-        Ok(length)
+        (self.expected.read()).read_range(&self.file, File::read_exact_at, buffer, offset)
     }
 
     /// Writes all of `data`.
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<usize> {
-        let _call = FileCall::begin_call();
         let mut expected = self.expected.write();
         let (first_index, mut start) = split_offset(offset);
         let (mut checksums, mut remainder) = (Vec::new(), data);
@@ -182,7 +237,7 @@ impl FileExt for VerifiedFile {
                 checksums.push(compute_block_checksum(part));
             } else {
                 let (index, mut block) = (first_index + checksums.len() as u64, [0; BLOCK_BYTES]);
-                expected.read_blocks(&self.file, index, &mut block)?;
+                expected.read_blocks(&self.file, File::read_exact_at, index, &mut block)?;
                 block[start..start + part.len()].copy_from_slice(part);
                 checksums.push(compute_block_checksum(&block));
             }

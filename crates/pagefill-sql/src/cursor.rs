@@ -1,21 +1,21 @@
 //! Holds a cursor's entries, in bounded memory, until they are read in chunks.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 
 use bytesize::ByteSize;
 use pagefill_hrana::{Col, CommitState, CursorChunk, CursorEntry, Error};
-use pagefill_scratch::{SpooledFile, TemporarySpace};
+use pagefill_scratch::{BufferedFile, TemporarySpace};
 
 use crate::LostResult;
 use crate::executor::{ResultRow, RowSink};
 
-/// A chunk ends with the line that contains this offset. A result that fits uses no file.
+/// A chunk ends with the line that contains this offset.
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub(crate) struct SpoolWriter {
-    file: SpooledFile,
+    file: BufferedFile,
     line: Vec<u8>,
     written_bytes: u64,
     /// Whole lines that the reader skips, in order.
@@ -31,7 +31,7 @@ pub(crate) struct SpoolWriter {
 impl SpoolWriter {
     pub fn new(max_size: ByteSize) -> Self {
         Self {
-            file: SpooledFile::new(CHUNK_BYTES),
+            file: BufferedFile::default(),
             line: Vec::new(),
             written_bytes: 0,
             discarded_ranges: VecDeque::new(),
@@ -69,7 +69,7 @@ impl SpoolWriter {
             let message = format!("the result exceeds max-cursor-size {}", self.max_size);
             return Err(Error::new("RESPONSE_TOO_LARGE", message));
         }
-        if self.file.has_file() {
+        if self.file.is_on_disk() {
             let result = self.space.extend_to(length);
             result.map_err(|error| Error::new("SQLITE_FULL", error.to_string()))?;
         }
@@ -92,11 +92,11 @@ impl SpoolWriter {
     }
 
     pub fn into_reader(self, commit_state: CommitState) -> Result<SpoolReader, Error> {
-        let file = self
-            .failure
-            .map_or_else(|| self.file.into_reader().map_err(convert_error), Err);
+        if let Some(error) = self.failure {
+            return Err(LostResult::new(error).into_error(commit_state));
+        }
         Ok(SpoolReader {
-            file: file.map_err(|error| LostResult::new(error).into_error(commit_state))?,
+            file: Box::new(BufReader::new(self.file.into_reader())),
             failure: None,
             offset: 0,
             length: self.written_bytes,

@@ -2,9 +2,8 @@
 
 use std::cell::Cell;
 use std::io;
-use std::os::unix::fs::FileExt;
 
-use pagefill_scratch::{FileCall, TemporarySpace, VerifiedFile};
+use pagefill_scratch::{BufferedFile, TemporarySpace};
 
 thread_local! {
     /// SQLite reduces an error to a result code, and does not say which connection uses a file.
@@ -22,63 +21,43 @@ pub(crate) fn take_temporary_file_error() -> Option<String> {
 }
 
 /// A file for a VFS to give SQLite for a sort, a temporary table or a statement journal.
-/// It is created by its first write, and counts at its greatest length until it is dropped.
+/// It counts at its greatest length until it is dropped.
 #[derive(Default)]
 pub struct TemporaryFile {
-    file: Option<VerifiedFile>,
-    length: u64,
+    file: BufferedFile,
     space: TemporarySpace,
 }
 
-impl Drop for TemporaryFile {
-    /// Closing an unlinked file frees its blocks, which can stall like a write.
-    fn drop(&mut self) {
-        let _call = FileCall::begin_call();
-        self.file = None;
-    }
+fn record_error(action: &str, error: &io::Error) {
+    LAST_ERROR.set(Some(format!("cannot {action} in TMPDIR: {error}")));
 }
 
 impl TemporaryFile {
     pub fn get_length(&self) -> u64 {
-        self.length
+        self.file.get_length()
     }
 
     /// Fills `buffer` up to the end of the file, and returns the number of bytes read.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.length.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        if let Some(file) = &self.file {
-            (file.read_exact_at(&mut buffer[..length], offset)).inspect_err(|error| {
-                LAST_ERROR.set(Some(format!("cannot read in TMPDIR: {error}")));
-            })?;
-        }
-        Ok(length)
+        (self.file.read_at(offset, buffer)).inspect_err(|error| record_error("read", error))
     }
 
     pub fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let length = self.length.max(offset + data.len() as u64);
-        self.modify_file(length, |file| file.write_all_at(data, offset))
+        self.reserve_space(offset + data.len() as u64)?;
+        (self.file.write_at(offset, data)).inspect_err(|error| record_error("write", error))
     }
 
     pub fn set_length(&mut self, length: u64) -> io::Result<()> {
-        self.modify_file(length, |file| file.set_length(length))
+        self.reserve_space(length)?;
+        self.file.set_length(length);
+        Ok(())
     }
 
-    fn modify_file(
-        &mut self,
-        new_length: u64,
-        modify: impl FnOnce(&VerifiedFile) -> io::Result<()>,
-    ) -> io::Result<()> {
+    fn reserve_space(&mut self, length: u64) -> io::Result<()> {
         if pagefill_runtime::inline::deny_blocking() {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        let result = self.space.extend_to(new_length).and_then(|()| {
-            let file = (self.file.take()).map_or_else(VerifiedFile::create_unlinked, Ok)?;
-            modify(self.file.insert(file))
-        });
-        match &result {
-            Ok(()) => self.length = new_length,
-            Err(error) => LAST_ERROR.set(Some(format!("cannot write in TMPDIR: {error}"))),
-        }
-        result
+        (self.space.extend_to(length.max(self.get_length())))
+            .inspect_err(|error| record_error("write", error))
     }
 }

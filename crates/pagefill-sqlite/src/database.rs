@@ -15,6 +15,7 @@ use pagefill_runtime::{
     inline::{InlineAbort, run_inline},
     panic_scope::catch_panic,
 };
+use pagefill_scratch::{STALL_TIMEOUT, StallScope};
 use pagefill_sql::{
     Access, FaultScope, HeapReserveScope, Intent, Limits, Pacer, Session, set_temporary_file_tenant,
 };
@@ -46,6 +47,8 @@ const MAX_IDLE_CONNECTION_COUNT: usize = 8;
 const MAX_SPARE_DATABASE_COUNT: usize = 128;
 /// Deeper chains of dependent pages are left to the live connection.
 const MAX_PREFETCH_ROUND_COUNT: u32 = 5;
+/// A request that is stopped still waits this long for a disk, so that its rollback succeeds on a busy one.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct DatabaseOptions {
@@ -217,7 +220,7 @@ impl WriteAccess {
         self.waiters.receiver_count() > 0
     }
 
-    /// Takes the lock from a statement that is stuck in a function call past its timeout, or in `TMPDIR`, and
+    /// Takes the lock from a statement that is stuck in a function call past its timeout, and
     /// submits what its request has committed. Later commits, and reads of those changes, wait for that.
     pub fn release_overdue_holder(&self) {
         let holder = self.holder.lock().upgrade();
@@ -508,6 +511,7 @@ impl Database {
         write_guard: Option<WriteGuard>,
     ) -> Execution {
         let admission = (write_access.as_ref()).and_then(|access| access.admission.clone());
+        let _stall_scope = connection.enter_stall_scope(write_access.clone());
         {
             let mut file = connection.file.lock();
             file.misses.reset(Some(workload.clone()));
@@ -569,6 +573,18 @@ impl Database {
 }
 
 impl Connection {
+    /// Makes the request stop waiting for a stalled disk once it is stopped, or keeps a writer waiting.
+    fn enter_stall_scope(&self, write_access: Option<WriteAccess>) -> StallScope {
+        let (pacer, file) = (self.file.lock().pacer.clone(), Arc::downgrade(&self.file));
+        StallScope::enter(move |duration| {
+            let has_waiter =
+                |access: &WriteAccess| access.has_waiter() && access.holder.lock().ptr_eq(&file);
+            (duration >= STALL_TIMEOUT && write_access.as_ref().is_some_and(has_waiter))
+                || (duration >= MIN_STALL_DURATION
+                    && pacer.as_ref().is_some_and(|pacer| pacer.is_stopped()))
+        })
+    }
+
     /// Rolls back, releases the write lock, and returns whether a pool may keep the connection.
     pub(crate) fn reset(&mut self) -> bool {
         let is_reusable = self.session.reset() && has_room_for_caches();

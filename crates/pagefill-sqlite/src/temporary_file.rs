@@ -56,9 +56,8 @@ pub(crate) fn can_create_temporary_file() -> bool {
 pub(crate) fn create_temporary_file() -> SharedFile {
     match LARGE_FILE_SPACE.with_borrow(Clone::clone) {
         Some(space) => Arc::new(Mutex::new(LargeFile {
-            directory: space.directory,
             space: DataDiskSpace::new(space.allowance_bytes),
-            file: None,
+            file: ScratchFile::new(&space.directory),
         })),
         None => Arc::new(Mutex::new(TemporaryFile::default())),
     }
@@ -91,11 +90,9 @@ impl DatabaseFile for TemporaryFile {
     }
 }
 
-/// It is created by its first write.
 struct LargeFile {
-    directory: PathBuf,
     space: DataDiskSpace,
-    file: Option<ScratchFile>,
+    file: ScratchFile,
 }
 
 fn report_error(error: VolumeError) -> FileError {
@@ -113,15 +110,13 @@ impl LargeFile {
             record_temporary_file_error(error.to_string());
             return Err(FileError::TemporarySpaceFull);
         }
-        let file = (self.file.take()).map_or_else(|| ScratchFile::create(&self.directory), Ok);
-        Ok(self.file.insert(file.map_err(report_error)?))
+        Ok(&mut self.file)
     }
 }
 
 impl DatabaseFile for LargeFile {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool, FileError> {
-        let length = (self.file.as_ref()).map_or(Ok(0), |file| file.read_at(offset, buffer));
-        let length = length.map_err(report_error)?;
+        let length = self.file.read_at(offset, buffer).map_err(report_error)?;
         buffer[length..].fill(0);
         Ok(length > 0)
     }
@@ -132,10 +127,11 @@ impl DatabaseFile for LargeFile {
     }
 
     fn truncate(&mut self, length: u64) -> Result<(), FileError> {
-        (self.prepare_file(length)?.set_length(length)).map_err(report_error)
+        self.prepare_file(length)?.set_length(length);
+        Ok(())
     }
 
     fn get_length(&self) -> u64 {
-        self.file.as_ref().map_or(0, ScratchFile::get_length)
+        self.file.get_length()
     }
 }

@@ -108,7 +108,8 @@ impl Transaction {
 
     pub fn truncate(&mut self, length: u64) -> Result<(), FileError> {
         self.page_count = (length / self.page_size.get() as u64) as u32;
-        Ok(self.written_pages.truncate(self.page_count)?)
+        self.written_pages.truncate(self.page_count);
+        Ok(())
     }
 
     pub fn get_length(&self) -> u64 {

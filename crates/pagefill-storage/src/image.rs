@@ -282,7 +282,9 @@ impl Image {
         if byte_count <= MAX_MEMORY_IMAGE_BYTES {
             return Self::create_in_memory(directory, page_size);
         }
-        let file = VerifiedFile::new(create_unlinked_file(directory).await?);
+        let path = directory.to_owned();
+        let file = run_blocking(move || VerifiedFile::create_unlinked_in(&path)).await;
+        let file = file.map_err(StorageError::for_path(directory))?;
         Ok(Self::new(file.into(), directory, page_size))
     }
 

@@ -104,13 +104,12 @@ impl WrittenPages {
     }
 
     /// Removes the pages after `page_count`.
-    pub fn truncate(&mut self, page_count: u32) -> Result<(), VolumeError> {
+    pub fn truncate(&mut self, page_count: u32) {
         self.in_memory.split_off(&(page_count + 1));
-        let Some(spilled) = &mut self.spilled else {
-            return Ok(());
-        };
-        spilled.page_numbers.remove_range(page_count + 1..);
-        (spilled.file).set_length(spilled.page_size.to_byte_count(page_count))
+        if let Some(spilled) = &mut self.spilled {
+            spilled.page_numbers.remove_range(page_count + 1..);
+            (spilled.file).set_length(spilled.page_size.to_byte_count(page_count));
+        }
     }
 
     /// Moves the pages to the disk of `volume`, except page 1, which every transaction reads.
@@ -120,7 +119,7 @@ impl WrittenPages {
         let spilled = match &mut self.spilled {
             Some(spilled) => spilled,
             None => self.spilled.insert(Box::new(SpilledPages {
-                file: ScratchFile::create(volume.get_scratch_directory())?,
+                file: ScratchFile::new(volume.get_scratch_directory()),
                 page_size,
                 page_numbers: RoaringBitmap::new(),
             })),
@@ -150,8 +149,8 @@ impl WrittenPages {
         page_size: PageSize,
         old_page_count: u32,
         page_count: u32,
-    ) -> Result<Change, VolumeError> {
-        self.truncate(page_count)?;
+    ) -> Change {
+        self.truncate(page_count);
         // SQLite does not write the lock-byte page, or a page that it allocates and frees at once.
         let added_pages = old_page_count + 1..=page_count;
         if let Some(spilled) = &mut self.spilled {
@@ -164,10 +163,10 @@ impl WrittenPages {
                 (self.in_memory.entry(page_number)).or_insert_with(|| zero_page.clone());
             }
         }
-        Ok(Change {
+        Change {
             spilled: self.spilled,
             ..Change::new(txid, page_count, self.in_memory.into_iter().collect())
-        })
+        }
     }
 }
 

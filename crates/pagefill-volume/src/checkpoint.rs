@@ -20,6 +20,8 @@ use crate::{
     state::{Checkpoint, State},
 };
 
+/// One sync of a large file can take many seconds on a healthy disk.
+const COMMAND_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PAGES_PER_FLUSH: usize = 1024;
 /// One small read restores a database of this size, so a restart keeps none of its pages.
 const MAX_TRANSIENT_BYTES: u64 = 64 << 10;
@@ -326,6 +328,7 @@ impl Volume {
         match result {
             // An idle standby writes no page that would clear the error.
             Ok(()) => {
+                self.limits.sync_count.fetch_add(1, Relaxed);
                 let sync_error = sync_error.take();
                 disk_error.take_if(|error| sync_error.as_ref() == Some(error));
             }
@@ -381,8 +384,12 @@ impl Volume {
 
     /// On return the file durably holds every durable change that no open snapshot holds back.
     pub async fn checkpoint_and_sync(self: &Arc<Self>) -> Result<(), VolumeError> {
-        let (_thread, volume) = (self.limits.syncs.acquire().await, self.clone());
+        let (thread, volume) = (
+            self.limits.syncs.clone().acquire_owned().await,
+            self.clone(),
+        );
         run_blocking(move || {
+            let _thread = thread;
             volume
                 .checkpoint(false)
                 .and_then(|()| volume.flush_staged_pages())
@@ -392,7 +399,15 @@ impl Volume {
     }
 
     /// Like `checkpoint_and_sync`, but first waits up to `timeout` for older snapshots, and then expires them.
+    /// It fails if the disk stalls.
     pub async fn checkpoint_fully(self: &Arc<Self>, timeout: Duration) -> Result<(), VolumeError> {
+        (self.run_until_stall(COMMAND_STALL_TIMEOUT, self.checkpoint_past_readers(timeout))).await
+    }
+
+    async fn checkpoint_past_readers(
+        self: &Arc<Self>,
+        timeout: Duration,
+    ) -> Result<(), VolumeError> {
         let (txid, deadline) = (
             self.state.read().get_durable_txid(),
             tokio::time::Instant::now() + timeout,

@@ -1,6 +1,9 @@
 //! The one background task of a volume, which schedules its checkpoints, flushes and syncs.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagefill_storage::run_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +35,26 @@ impl Volume {
 
     fn restore_disk_reserve(&self) {
         (self.limits).restore_disk_reserve(self.file.get_parent_directory());
+    }
+
+    /// Drops `work` once neither a write of this volume nor a sync of the server has ended for `duration`.
+    /// Its threads still wait for the disk.
+    pub(crate) async fn run_until_stall(
+        &self,
+        duration: Duration,
+        work: impl Future<Output = Result<(), VolumeError>>,
+    ) -> Result<(), VolumeError> {
+        let wait_for_stall = async {
+            loop {
+                let sync_count = self.limits.sync_count.load(Relaxed);
+                if (timeout(duration, self.write_progress.notified()).await).is_err()
+                    && sync_count == self.limits.sync_count.load(Relaxed)
+                {
+                    return Err(VolumeError::DiskStalled(duration));
+                }
+            }
+        };
+        tokio::select! { biased; result = work => result, result = wait_for_stall => result }
     }
 
     /// Checkpoints the newest durable state and expires older readers, even if the disk fails or stalls.

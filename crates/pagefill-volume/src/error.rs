@@ -23,6 +23,8 @@ pub enum VolumeError {
     ScratchFull(String),
     #[error("cannot use a temporary file of a large transaction in {0}")]
     ScratchFile(String),
+    #[error("the data disk has stalled for {0:.0?}")]
+    DiskStalled(std::time::Duration),
     #[error("the tenant was closed on this server")]
     Closed,
 }

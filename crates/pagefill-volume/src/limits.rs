@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -56,7 +56,9 @@ pub struct BackgroundLimits {
     /// Starting a writeback blocks its thread while the disk's queue is full.
     pub(crate) writebacks: Semaphore,
     pub(crate) writes: Semaphore,
-    pub(crate) syncs: Semaphore,
+    pub(crate) syncs: Arc<Semaphore>,
+    /// How many syncs have succeeded.
+    pub(crate) sync_count: AtomicU64,
     /// Bytes of cold descents in flight.
     pub(crate) descent_bytes: Arc<Semaphore>,
     disk_eviction_lock: Mutex<()>,
@@ -92,7 +94,8 @@ impl BackgroundLimits {
             installs: Semaphore::new(core_count.div_ceil(2).min(8)),
             writebacks: Semaphore::new(WRITEBACK_COUNT),
             writes: Semaphore::new(DISK_THREAD_COUNT),
-            syncs: Semaphore::new(DISK_THREAD_COUNT),
+            syncs: Semaphore::new(DISK_THREAD_COUNT).into(),
+            sync_count: AtomicU64::default(),
             descent_bytes: Semaphore::new(MAX_DESCENT_BYTES_IN_FLIGHT).into(),
             disk_eviction_lock: Mutex::default(),
             running_closures: Mutex::default(),

@@ -17,7 +17,7 @@ pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 const PAGE_READ_BYTES: usize = 256 << 10;
 const PAGE_READ_CONCURRENCY: usize = 4;
 /// A batch that waits this long for a write has no contents, which then come from the bucket.
-const FILE_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const FILE_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Another server that has the tenant open.
 pub trait WorkingSetPeer: BlockSource {

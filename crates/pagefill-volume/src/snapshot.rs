@@ -216,7 +216,7 @@ impl Snapshot {
             self.page_count,
             page_count,
         );
-        change.map(Arc::new)
+        Ok(change.into())
     }
 
     /// Makes `change` visible to later snapshots, but not yet durable. Fails unless this snapshot is the newest.

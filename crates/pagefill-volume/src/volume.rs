@@ -4,6 +4,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -22,11 +23,14 @@ use crate::{
     fetch::PendingReads,
     hot_set::HotSet,
     local_file::{COMPLETE_NAME, LocalFile, Presence},
+    peer::FILE_LOCK_TIMEOUT,
     replaced_pages::ReplacedPages,
     state::{DurableState, State, drop_changed_pages},
 };
 
 const PRESENCE_MAP_LENGTH: u64 = 128;
+/// A closure skips its sync once the disk has made no progress for this long. The bucket has the pages.
+const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lock order: the log head, `sync_lock`, `file_lock`, `state`.
 pub struct Volume {
@@ -176,7 +180,8 @@ impl Volume {
     /// Stops all work on the files, and deletes them unless `keeps_files` is set. On a stalled disk
     /// it returns first, and a later volume of the directory writes nothing until it has finished.
     pub async fn close(self: &Arc<Self>, keeps_files: bool) {
-        if keeps_files && let Err(error) = self.checkpoint_and_sync().await {
+        let sync = self.checkpoint_and_sync();
+        if keeps_files && let Err(error) = self.run_until_stall(LAST_SYNC_TIMEOUT, sync).await {
             tracing::warn!(tenant = %self.log.bucket.tenant, %error, "closing without a sync");
         }
         let (volume, was_open) = (self.clone(), !self.closing.is_cancelled());
@@ -309,7 +314,9 @@ impl LocalPages for Volume {
         if self.has_disk_error() {
             return Vec::new();
         }
-        let file = self.file_lock.lock();
+        let Some(file) = self.file_lock.try_lock_for(FILE_LOCK_TIMEOUT) else {
+            return Vec::new();
+        };
         let read_page =
             |number: &PageNumber| Some((*number, self.read_base_page(layer_id, *number)?));
         let pages = page_numbers.iter().filter_map(read_page).collect();

@@ -17,16 +17,7 @@ from support.disk import enter_mount_namespace
 from support.processes import run_command
 from support.sql import generate_series
 
-CASES = [
-    Case(bug=212),
-    Case(bug=212, flags="--vacuum"),
-    Case(
-        bug=212,
-        flags="--repeated",
-        expected_failure=r"did, and [12] failed: \{'OVERLOADED: another transaction has held the write lock for 8s'\}",
-        intermittent="a write fails only if it queues behind two stalled statements, as in 13 of 16 runs",
-    ),
-]
+CASES = [Case(bug=212), Case(bug=212, flags="--vacuum"), Case(bug=212, flags="--repeated")]
 
 RESOURCES = Resources(seconds=50)
 

@@ -19,25 +19,10 @@ from support.processes import run_command
 from support.sql import generate_series
 
 CASES = [
-    Case(
-        bug=212,
-        expected_failure=r"ROLLBACK is stalled; got OVERLOADED: another transaction has held the write lock for 8s$",
-    ),
-    Case(
-        bug=212,
-        flags="--commit",
-        expected_failure=r"COMMIT is stalled; got OVERLOADED: another transaction has held the write lock for 8s$",
-    ),
-    Case(
-        bug=212,
-        flags="--savepoint",
-        expected_failure=r"before_update is stalled; got OVERLOADED: another transaction has held the write lock for 8s$",
-    ),
-    Case(
-        bug=212,
-        flags="--cursor",
-        expected_failure=r"a cursor is stalled; got OVERLOADED: another transaction has held the write lock for 8s$",
-    ),
+    Case(bug=212),
+    Case(bug=212, flags="--commit"),
+    Case(bug=212, flags="--savepoint"),
+    Case(bug=212, flags="--cursor"),
 ]
 
 STATEMENTS = {"--commit": "COMMIT", "--savepoint": "ROLLBACK TO before_update"}

@@ -236,7 +236,7 @@ impl WriteAdmission for WriteChecks {
         // A request has one idempotency record, which must enter the log with all of its commits.
         self.refusal.get_or_init(|| {
             ErrorKind::Overloaded.with_message(
-                "an earlier statement of the request ran past statement-timeout or stalled in TMPDIR, and lost the write lock",
+                "an earlier statement of the request ran past statement-timeout, and lost the write lock",
             )
         });
         self.has_submitted_changes.store(true, Relaxed);

@@ -11,9 +11,10 @@ use std::{
 use derive_new::new;
 use pagefill_format::Manifest;
 use pagefill_runtime::add_jitter;
-use pagefill_storage::{CompactionGoal, CompactionJob, StorageError};
+use pagefill_scratch::{is_directory_writable, measure_write_stall};
+use pagefill_storage::{CompactionGoal, CompactionJob, StorageError, run_blocking};
 use pagefill_store::Priority;
-use pagefill_volume::BackgroundLimits;
+use pagefill_volume::{BackgroundLimits, VolumeError};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -41,6 +42,10 @@ const DEFERRED_MERGE_LIFETIME: Duration = IDLE_POLL_INTERVAL.saturating_mul(2);
 const MAX_LARGE_COMPACTION_COUNT: usize = 2;
 /// Each holds its reads and several segments in memory while it waits for the store.
 const MAX_SMALL_COMPACTION_COUNT: usize = 2;
+/// While a merge uses a scratch file, its disk is probed this often.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// That merge is dropped once a probe has run for this long, since merges in memory need its permit.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A merge that could not start for lack of scratch space.
 #[derive(Clone, Copy)]
@@ -77,6 +82,28 @@ pub(crate) struct Compactions {
 }
 
 impl Compactions {
+    /// Fails if the scratch disk lacks room for `byte_count` bytes, or has stalled.
+    fn check_scratch_disk(&self, byte_count: u64) -> Result<(), VolumeError> {
+        let directory = self.process.get_scratch_directory();
+        match measure_write_stall(&directory) {
+            Some(duration) => Err(VolumeError::DiskStalled(duration)),
+            None => BackgroundLimits::check_disk_space(&directory, byte_count),
+        }
+    }
+
+    async fn wait_for_disk_stall(&self) -> VolumeError {
+        loop {
+            sleep(DISK_PROBE_INTERVAL).await;
+            let directory = self.process.get_scratch_directory();
+            match measure_write_stall(&directory) {
+                Some(duration) if duration >= DISK_STALL_TIMEOUT => {
+                    return VolumeError::DiskStalled(duration);
+                }
+                _ => _ = run_blocking(move || is_directory_writable(&directory)).await,
+            }
+        }
+    }
+
     /// Fails if the disk has no room for the scratch file of `job`, and records that for the status.
     fn check_scratch_space(
         &self,
@@ -88,10 +115,7 @@ impl Compactions {
         if scratch_bytes == 0 {
             return Ok(());
         }
-        let result = BackgroundLimits::check_disk_space(
-            &self.process.get_scratch_directory(),
-            scratch_bytes,
-        );
+        let result = self.check_scratch_disk(scratch_bytes);
         if let Err(error) = &result {
             metrics::counter!("pagefill_compaction_failures_total").increment(1);
             let previous = owner
@@ -116,9 +140,8 @@ impl Compactions {
             .get::<Mutex<Option<DeferredMerge>>>()
             .lock())
         .filter(DeferredMerge::is_recent)?;
-        let (directory, scratch_bytes) =
-            (self.process.get_scratch_directory(), merge.scratch_bytes);
-        let error = BackgroundLimits::check_disk_space(&directory, scratch_bytes).err()?;
+        let scratch_bytes = merge.scratch_bytes;
+        let error = self.check_scratch_disk(scratch_bytes).err()?;
         Some(format!(
             "a merge needs {scratch_bytes} bytes of scratch space: {error}"
         ))
@@ -136,7 +159,16 @@ impl Compactions {
             _ => self.large_compactions.acquire().await.ok(),
         };
         self.check_scratch_space(owner, replica, &job)?;
-        let result = job.run().await;
+        let uses_disk = job.get_scratch_bytes() > 0;
+        let result = tokio::select! {
+            biased;
+            result = job.run() => result,
+            error = self.wait_for_disk_stall(), if uses_disk => {
+                tracing::warn!(tenant = %replica.tenant, %error, "compaction failed");
+                metrics::counter!("pagefill_compaction_failures_total").increment(1);
+                return Err(error.into());
+            }
+        };
         if let Err(error) = &result {
             tracing::warn!(tenant = %replica.tenant, %error, "compaction failed");
             metrics::counter!("pagefill_compaction_failures_total").increment(1);
@@ -198,9 +230,12 @@ impl Compactions {
             return Some(job);
         }
         drop(job);
-        let max_scratch_bytes = match replica.volume.has_disk_error() {
+        let directory = self.process.get_scratch_directory();
+        let is_unusable =
+            replica.volume.has_disk_error() || measure_write_stall(&directory).is_some();
+        let max_scratch_bytes = match is_unusable {
             true => 0,
-            false => BackgroundLimits::measure_fill_space(&self.process.get_scratch_directory()),
+            false => BackgroundLimits::measure_fill_space(&directory),
         };
         (owner.compactor).plan(CompactionGoal::DueLayersWithin { max_scratch_bytes })
     }

@@ -115,3 +115,38 @@ async fn merge_without_scratch_space_is_reported_and_stops_no_merge_in_memory() 
     let status = node.status.get_tenant_status(&tenant).await.unwrap();
     assert_eq!((status.layer_count, status.fill_error), (1, None));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merge_on_a_stalled_disk_fails_and_stops_no_merge_in_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (node, tenant) = start_server(directory.path()).await;
+    let take_snapshot = async |tenant: &TenantName, sql: &str| {
+        let response = execute_sql(&node, tenant, sql).await.unwrap();
+        assert!(!response.contains("error"), "{response}");
+        let snapshot = node.tenants.run_operation(tenant, Operation::Snapshot);
+        (timeout(TIMEOUT, snapshot).await).expect("the merge has waited for the disk")
+    };
+    let small_tenant = "small".parse().unwrap();
+    node.tenants.create_tenant(&small_tenant).await.unwrap();
+    for (tenant, byte_count) in [(&tenant, 1 << 20), (&small_tenant, 1)] {
+        let sql = format!(
+            "CREATE TABLE item AS WITH RECURSIVE series(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM series LIMIT 20) \
+             SELECT randomblob({byte_count}) AS body FROM series"
+        );
+        take_snapshot(tenant, &sql).await.unwrap();
+    }
+    let fault = inject_fault(&directory.path().canonicalize().unwrap(), DiskFault::Stall);
+    let insert = "INSERT INTO item VALUES (1)";
+    // Its checkpoint stalls, with the lock that a merge takes to read local pages.
+    execute_sql(&node, &small_tenant, insert).await.unwrap();
+    let error = take_snapshot(&tenant, insert).await.unwrap_err();
+    assert!(error.to_string().contains("has stalled"), "{error}");
+    take_snapshot(&small_tenant, insert).await.unwrap();
+    drop(fault);
+    let wait_for_snapshot = async {
+        while take_snapshot(&tenant, insert).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_snapshot).await.unwrap();
+}

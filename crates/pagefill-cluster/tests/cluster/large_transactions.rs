@@ -305,3 +305,26 @@ async fn full_disk_fails_a_large_transaction_and_loses_nothing() {
     cluster.execute(owner, CREATE_INDEX).await.unwrap();
     check_database(&cluster, owner, ROW_COUNT + 3, 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_data_disk_fails_a_spilled_transaction_and_releases_the_write_lock() {
+    let (cluster, owner) = start_with_rows(1, Durability::Bucket).await;
+    let (node, tenant) = (cluster.get_node(owner), &cluster.tenant);
+    node.tenants
+        .run_operation(tenant, Operation::Checkpoint)
+        .await
+        .unwrap();
+    let directory = cluster.processes[owner].data_directory.join("tenants");
+    let fault = inject_fault(&directory, DiskFault::Stall);
+    let other_write = async {
+        // The first call is the probe of the disk, or the journal's or the spill's write.
+        fault.wait_for_stalled_call().await;
+        cluster.insert_rows(owner, 1).await;
+    };
+    let requests = async { tokio::join!(execute_sql(node, tenant, INSERT_ROWS), other_write) };
+    let response = timeout(TIMEOUT, requests).await.unwrap().0.unwrap();
+    let expected = format!("{}: the disk has stalled", directory.display());
+    assert!(response.contains(&expected), "{response}");
+    drop(fault);
+    check_database(&cluster, owner, ROW_COUNT + 1, 0).await;
+}

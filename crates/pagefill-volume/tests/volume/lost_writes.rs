@@ -3,7 +3,7 @@
 use std::{fs, sync::Arc, time::Duration};
 
 use pagefill_format::{Position, Slot};
-use pagefill_volume::{BackgroundLimits, ResourceBudget, Volume};
+use pagefill_volume::{BackgroundLimits, ResourceBudget, Volume, VolumeError};
 use tokio::time::{sleep, timeout};
 
 use crate::{faulty_disk::*, server::*, support::*};
@@ -200,6 +200,32 @@ async fn stalled_write_blocks_no_peer_and_no_later_volume_of_the_directory() {
     };
     timeout(TIMEOUT, wait_for_directory).await.unwrap();
     server.check_filled_file(&owner).await;
+}
+
+#[tokio::test]
+async fn stalled_write_fails_a_full_checkpoint_and_blocks_no_closure() {
+    let mut owner = create_owner(1000).await;
+    let server = start_filled_follower(&owner, &Arc::default()).await;
+    let fault = inject_fault(&server.directory, DiskFault::Stall);
+    owner.commit(&generate_overwrite(&owner), 1).await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    (timeout(TIMEOUT, fault.wait_for_stalled_call()).await).unwrap();
+    tokio::time::pause();
+    // Virtual time does not advance by itself during a stalled call.
+    let advance_time = async {
+        for _ in 0..100 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+    };
+    let run_operations = async {
+        let result = server.volume.checkpoint_fully(Duration::ZERO).await;
+        assert!(matches!(result, Err(VolumeError::DiskStalled(_))));
+        server.volume.close(true).await;
+    };
+    tokio::select! {
+        () = run_operations => {}
+        () = advance_time => panic!("an operation has waited for the disk"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
