@@ -136,7 +136,9 @@ impl MissResolver {
         let started_at = Instant::now();
         let mut run_ahead_time = Duration::ZERO;
         let mut result = Ok(());
-        if !stop.block_on(self.wait_for_scans(page_number))? {
+        if !stop.block_on(self.volume.wait_for_replaced_page(page_number))?
+            && !stop.block_on(self.wait_for_scans(page_number))?
+        {
             let run_ahead_started_at = Instant::now();
             let plan = self.plan_fetch(page_number, interior_pages);
             run_ahead_time = run_ahead_started_at.elapsed();

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefill_format::{LayerId, PageNumber, Txid};
+use pagefill_format::{LayerId, PageNumber};
 use pagefill_storage::{StorageError, Writeback, run_blocking};
 use parking_lot::MutexGuard;
 use roaring::RoaringBitmap;
@@ -137,14 +137,14 @@ impl Volume {
         result.or_else(|error| self.prepare_file().and(Err(error)))
     }
 
-    /// Like `checkpoint`, but passes the readers, up to `max_txid`, if their changes take too much
-    /// memory. They expire only if their pages cannot be saved.
-    pub(crate) fn checkpoint_within_budget(&self, max_txid: Txid) -> Result<(), VolumeError> {
+    /// Like `checkpoint`, but passes the readers if `must_pass_readers` holds.
+    /// They expire only if their pages cannot be saved.
+    pub(crate) fn checkpoint_within_budget(&self) -> Result<(), VolumeError> {
         self.close_unused_page_file();
         if !self.must_pass_readers() {
             return self.checkpoint(false);
         }
-        let saved = self.save_replaced_pages(max_txid).inspect_err(|error| {
+        let saved = self.save_replaced_pages().inspect_err(|error| {
             tracing::warn!(tenant = %self.get_tenant(), %error, "long reads expire, as their pages cannot be saved");
         });
         let result = self.checkpoint(saved.is_err());
@@ -398,7 +398,7 @@ impl Volume {
         .await
     }
 
-    /// Like `checkpoint_and_sync`, but first waits up to `timeout` for older snapshots, and then expires them.
+    /// Like `checkpoint_and_sync`, but first waits up to `timeout` for older snapshots, and then passes them.
     /// It fails if the disk stalls.
     pub async fn checkpoint_fully(self: &Arc<Self>, timeout: Duration) -> Result<(), VolumeError> {
         (self.run_until_stall(COMMAND_STALL_TIMEOUT, self.checkpoint_past_readers(timeout))).await
@@ -413,10 +413,17 @@ impl Volume {
             tokio::time::Instant::now() + timeout,
         );
         loop {
-            let (volume, is_late) = (self.clone(), tokio::time::Instant::now() >= deadline);
-            run_blocking(move || volume.checkpoint(is_late)).await?;
+            let volume = self.clone();
+            run_blocking(move || volume.checkpoint(false)).await?;
             if self.state.read().base.mark.txid >= txid {
                 return self.checkpoint_and_sync().await;
+            }
+            if self.closing.is_cancelled() {
+                return Err(VolumeError::Closed);
+            }
+            if tokio::time::Instant::now() >= deadline {
+                let mut state = self.state.write();
+                state.required_txid = state.required_txid.max(txid);
             }
             sleep(CHECKPOINT_INTERVAL).await;
         }

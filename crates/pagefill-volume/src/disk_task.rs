@@ -92,8 +92,7 @@ impl Volume {
             self.checkpoint_due.notified().await;
             while has_checkpoint() || self.replaced_pages.lock().has_unused_file() {
                 sleep(CHECKPOINT_INTERVAL).await;
-                let max_txid = self.fetch_replaced_pages().await;
-                let write = self.run_write(move |volume| volume.checkpoint_within_budget(max_txid));
+                let write = self.run_write(Self::checkpoint_within_budget);
                 tokio::select! { biased; _ = write => {}, () = skip_stalled_checkpoints() => {} }
             }
         }
@@ -157,6 +156,7 @@ impl Volume {
             self.run_checkpoints(),
             self.run_flushes(),
             self.run_syncs(),
+            self.run_replaced_page_fetches(),
         );
     }
 }

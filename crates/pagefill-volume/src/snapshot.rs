@@ -6,7 +6,7 @@ use pagefill_format::{PageNumber, TenantName, Txid};
 use pagefill_runtime::inline;
 use parking_lot::RwLockReadGuard;
 
-use crate::{Change, Volume, VolumeError, WrittenPages, state::State};
+use crate::{Change, Volume, VolumeError, WrittenPages, replaced_pages::ReplacedPage, state::State};
 
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
 /// count and the freelist, and then the two version fields.
@@ -160,8 +160,10 @@ impl Snapshot {
                 return Ok(None);
             }
             // A checkpoint saves a page before it writes it, so this must follow the read of the file.
-            if is_behind && self.read_replaced_page(page_number, page)? {
-                version = Some(Txid::ZERO);
+            match is_behind.then(|| self.read_replaced_page(page_number, page)).transpose()? {
+                Some(ReplacedPage::Read) => version = Some(Txid::ZERO),
+                Some(ReplacedPage::Remote) => return Ok(None),
+                Some(ReplacedPage::Unchanged) | None => {}
             }
             if version.is_some() || !is_present {
                 return Ok(version.map(|txid| {
@@ -188,12 +190,12 @@ impl Snapshot {
         }
     }
 
-    /// Returns false, and leaves `page` alone, unless a checkpoint has saved this snapshot's version.
+    /// Leaves `page` alone, unless a checkpoint has saved this snapshot's version.
     fn read_replaced_page(
         &self,
         page_number: PageNumber,
         page: &mut [u8],
-    ) -> Result<bool, VolumeError> {
+    ) -> Result<ReplacedPage, VolumeError> {
         let result = (self.volume).read_replaced_page(page_number, self.txid, page);
         // The versions of an expired snapshot may have been freed.
         self.check_validity(&self.volume.state.read())?;

@@ -95,6 +95,8 @@ pub(crate) struct State {
     pub min_readable_txid: Txid,
     /// Snapshots before this txid find the pages that it has replaced in `Volume::replaced_pages`.
     pub saved_txid: Txid,
+    /// Checkpoints pass the readers until the base has reached this txid.
+    pub required_txid: Txid,
     /// Increases when an owner is deposed or the base is reset, which expires every snapshot.
     pub generation: u64,
 }
@@ -119,6 +121,7 @@ impl State {
             readers: Mutex::default(),
             min_readable_txid: Txid::ZERO,
             saved_txid: Txid::ZERO,
+            required_txid: Txid::ZERO,
             generation: 0,
         }
     }
@@ -171,6 +174,15 @@ impl State {
                 && change.has_spilled_page(page_number)
         };
         self.spilled_changes.iter().rfind(has_version).cloned()
+    }
+
+    /// Returns the layer from which the version of a page at `txid` can be fetched, unless that version
+    /// is in a change or in the layer's trailer.
+    pub fn find_remote_source(&self, page_number: PageNumber, txid: Txid) -> Option<Arc<Layer>> {
+        let is_changed = self.find_version(page_number, txid).is_some()
+            || (self.find_spilled_version(page_number, Txid::ZERO, txid)).is_some();
+        let layer = self.base.stack.find_layer(page_number);
+        (layer.filter(|layer| !is_changed && !layer.is_boot_page(page_number))).cloned()
     }
 
     fn is_absent(&self, page_number: PageNumber) -> bool {

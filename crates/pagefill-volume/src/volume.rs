@@ -43,6 +43,9 @@ pub struct Volume {
     pub(crate) sync_lock: Mutex<()>,
     /// Never locked while `state` is.
     pub(crate) replaced_pages: Mutex<ReplacedPages>,
+    pub(crate) replaced_fetch_due: Notify,
+    /// Notified when replaced versions stop being remote.
+    pub(crate) replaced_pages_fetched: Notify,
     pub(crate) pending_reads: PendingReads,
     pub(crate) recent_parts: RecentParts,
     pub(crate) hot_set: Mutex<HotSet>,
@@ -134,6 +137,8 @@ impl Volume {
             file_lock: Mutex::default(),
             sync_lock: Mutex::default(),
             replaced_pages: Mutex::default(),
+            replaced_fetch_due: Notify::new(),
+            replaced_pages_fetched: Notify::new(),
             pending_reads: PendingReads::default(),
             recent_parts: RecentParts::default(),
             hot_set: Mutex::default(),

@@ -142,7 +142,7 @@ async fn read_outlasts_commits_that_exceed_the_page_memory() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_whose_snapshot_has_expired_names_the_page_memory() {
+async fn read_transaction_outlasts_the_checkpoint_command() {
     let (node, tenant, _directory) = start_small_server().await;
     let (mut reader, mut writer) = (Stream::new(&node, &tenant), Stream::new(&node, &tenant));
     // It is larger than SQLite's cache.
@@ -158,7 +158,7 @@ async fn read_whose_snapshot_has_expired_names_the_page_memory() {
             sleep(Duration::from_millis(1500)).await;
         }
     };
-    // This checkpoint expires the readers after a timeout.
+    // This checkpoint passes the readers after a timeout.
     writer
         .execute(&["INSERT INTO item VALUES (1)"])
         .await
@@ -167,12 +167,9 @@ async fn read_whose_snapshot_has_expired_names_the_page_memory() {
         result = node.tenants.run_operation(&tenant, Operation::Checkpoint) => result.unwrap(),
         never = use_stream => never,
     };
-    let error = reader
-        .execute(&["SELECT instr(body, 'x') FROM item"])
-        .await
-        .unwrap_err();
-    assert_eq!(error.kind, ErrorKind::StreamExpired);
-    assert!(error.message.contains("--page-memory"), "{error}");
+    // The argument of `abs` overflows unless the snapshot has its one row.
+    let check = "SELECT abs(-9223372036854775807 - (count(*) != 1 OR sum(instr(body, 'x')))) FROM item";
+    reader.execute(&[check]).await.unwrap();
 }
 
 /// Inserts `byte_count` bytes through `router`. Returns how many commits the bucket lacks afterwards.

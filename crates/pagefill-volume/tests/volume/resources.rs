@@ -10,6 +10,8 @@ use pagefill_volume::{BackgroundLimits, ResourceBudget, Snapshot, VolumeError};
 use crate::{faulty_disk::*, server::*, support::*};
 
 const MEMORY_BYTES: u64 = 256 << 10;
+/// By then the store client has given up a read that gets no answer.
+const FETCH_FAILURE_DELAY: Duration = Duration::from_secs(120);
 
 fn create_limits(budget: ResourceBudget) -> Arc<BackgroundLimits> {
     Arc::new(BackgroundLimits::new(budget))
@@ -202,7 +204,7 @@ async fn memory_pressure_expires_only_the_readers_that_cause_it() {
     }
     busy.log.catch_up(8, PRIORITY).await.unwrap();
     objects.config_mut(|config| config.wait_get_per_call = DAY);
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    tokio::time::sleep(FETCH_FAILURE_DELAY).await;
     let is_valid = snapshots.map(|snapshot| snapshot.read_page(1, &mut [0; 512]).is_ok());
     assert_eq!(is_valid, [true, false]);
 }
@@ -392,10 +394,7 @@ async fn readers_outlast_commits_that_replace_missing_pages() {
         tokio::time::sleep(Duration::from_secs(1)).await;
         follow_within_budget(&server).await;
         for snapshot in &snapshots {
-            for (page_number, expected) in (1..).zip(&owner.states[&snapshot.txid].0) {
-                let page = server.read_page(snapshot, page_number).await.unwrap();
-                assert!(page == expected, "page {page_number} differs");
-            }
+            check_fetched_snapshot(&server, snapshot, &owner).await;
         }
         server.check_reads(&owner).await;
     }
@@ -422,6 +421,7 @@ async fn reader_expires_if_a_replaced_page_cannot_be_fetched() {
                 let version = new_snapshot.read_page(*page_number, &mut page).unwrap();
                 assert!(version.is_some() && page == *expected, "page {page_number}");
             }
+            tokio::time::sleep(FETCH_FAILURE_DELAY).await;
             objects.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
         }
         let result = server.read_page(&snapshot, 1).await;
@@ -430,9 +430,27 @@ async fn reader_expires_if_a_replaced_page_cannot_be_fetched() {
     }
 }
 
-/// The store answers every request within its timeout, so the reader should stay valid.
+async fn check_fetched_snapshot(server: &Server, snapshot: &Snapshot, owner: &Owner) {
+    for (page_number, expected) in (1..).zip(&owner.states[&snapshot.txid].0) {
+        let page = server.read_page(snapshot, page_number).await.unwrap();
+        assert!(page == expected, "page {page_number} differs");
+    }
+}
+
 #[tokio::test(start_paused = true)]
-async fn expected_failure_of_bug_88_reader_expires_if_a_fetch_takes_4_seconds() {
+async fn reader_outlasts_a_full_checkpoint() {
+    let mut owner = create_owner(1000).await;
+    let server = Server::start_with_limits(&owner, &Arc::default()).await;
+    let snapshot = server.volume.begin_snapshot();
+    commit_pages(&mut owner, 50).await;
+    server.log.catch_up(4, PRIORITY).await.unwrap();
+    server.volume.checkpoint_fully(Duration::from_secs(10)).await.unwrap();
+    assert_eq!(server.volume.get_change_bytes(), 0);
+    check_fetched_snapshot(&server, &snapshot, &owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_outlasts_a_fetch_of_4_seconds_which_delays_no_checkpoint() {
     let (mut owner, objects) = create_throttled_owner().await;
     let server = Server::start_with_limits(&owner, &limit_memory()).await;
     let snapshot = server.volume.begin_snapshot();
@@ -441,17 +459,16 @@ async fn expected_failure_of_bug_88_reader_expires_if_a_fetch_takes_4_seconds() 
     }
     server.log.catch_up(4, PRIORITY).await.unwrap();
     objects.config_mut(|config| config.wait_get_per_call = Duration::from_secs(4));
-    tokio::time::sleep(Duration::from_secs(30)).await;
-    let result = server.read_page(&snapshot, 1).await;
-    let error = result.expect_err("bug 88 is fixed; make this test require success");
-    assert!(matches!(error, VolumeError::SnapshotExpired), "{error}");
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(server.volume.get_change_bytes(), 0);
+    check_fetched_snapshot(&server, &snapshot, &owner).await;
     objects.config_mut(|config| config.wait_get_per_call = Duration::ZERO);
     server.check_reads(&owner).await;
 }
 
 /// Also requires that the copy delays neither the tenant's new reads nor another volume's checkpoint.
 #[test]
-fn expected_failure_of_bug_88_reader_expires_if_copying_truncated_pages_takes_6_seconds() {
+fn reader_outlasts_a_copy_of_truncated_pages_that_takes_6_seconds() {
     let thread_path = "/truncation-copy";
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().thread_name(thread_path).build();
@@ -495,9 +512,7 @@ async fn check_slow_truncation_copy(thread_path: &std::path::Path) {
     while server.volume.get_change_bytes() > MEMORY_BYTES / 2 {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let result = server.read_page(&snapshot, 1).await;
-    let error = result.expect_err("bug 88 is fixed; make this test require success");
-    assert!(matches!(error, VolumeError::SnapshotExpired), "{error}");
+    check_fetched_snapshot(&server, &snapshot, &owner).await;
     assert_eq!(server.volume.get_status().disk_error, None);
     server.check_reads(&owner).await;
 }

@@ -124,9 +124,9 @@ impl Server {
             if snapshot.read_page(page_number, &mut page)?.is_some() {
                 return Ok(page.into());
             }
-            self.volume
-                .fetch_pages(vec![page_number], FetchOptions::default())
-                .await?;
+            if !self.volume.wait_for_replaced_page(page_number).await {
+                (self.volume.fetch_pages(vec![page_number], FetchOptions::default())).await?;
+            }
         }
         panic!("page {page_number} is still absent after its fetches");
     }
