@@ -131,6 +131,7 @@ impl Balancer {
             is_store_unreachable: self.process.is_store_unreachable(),
             stalls: self.process.stall_history.lock().create_report(),
             rack_standby_count: self.count_rack_standbys(sender),
+            backlog_limit: self.replication.get_backlog_limit(),
             ..load
         })
     }

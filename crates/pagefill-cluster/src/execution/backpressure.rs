@@ -21,6 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 impl Replica {
     /// Fails while a write could only add to pages that memory has no room for.
     pub fn check_page_memory(&self) -> Result<(), RequestError> {
+        let bucket = &self.log.bucket;
         let cause = if self.volume.is_over_memory_budget() {
             // Pages leave memory only once they are in the bucket.
             self.driver.handle_event(Event::Flush);
@@ -28,9 +29,9 @@ impl Replica {
                 .unwrap_or_else(|| "earlier commits have not reached the disk".to_owned())
         } else if self.volume.is_tail_over_memory_budget() {
             "earlier commits have not been compacted, and fill half of --page-memory".to_owned()
-        } else if self.driver.is_backlog_over_budget() {
+        } else if self.driver.is_backlog_over_budget(bucket.store.is_down(&bucket.format_key("log"))) {
             self.driver.handle_event(Event::Flush);
-            "the commits of this server's groups that the bucket lacks fill --page-memory"
+            "the commits that the bucket lacks fill --page-memory on one of the tenant's servers"
                 .to_owned()
         } else {
             return Ok(());

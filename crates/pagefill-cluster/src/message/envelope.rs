@@ -60,6 +60,7 @@ mod tag {
     pub const SCHEMA_CHANGES: u32 = 71;
     pub const STALLS: u32 = 110;
     pub const RACK_STANDBY_COUNT: u32 = 111;
+    pub const BACKLOG_LIMIT: u32 = 127;
 }
 
 /// What accompanies a message.
@@ -92,6 +93,7 @@ impl FieldList {
         };
         self.with_field(tag::STALLS, Some(load.stalls))
             .with_field(tag::RACK_STANDBY_COUNT, load.rack_standby_count)
+            .with_field(tag::BACKLOG_LIMIT, load.backlog_limit)
     }
 
     /// Adds the fields of each `TenantStatus` in `response` that its own encoding lacks.
@@ -208,6 +210,7 @@ pub(crate) fn decode_response(
     if let Response::Load(load) = &mut response {
         load.stalls = list.decode_field(tag::STALLS)?.unwrap_or_default();
         load.rack_standby_count = list.decode_field(tag::RACK_STANDBY_COUNT)?;
+        load.backlog_limit = list.decode_field(tag::BACKLOG_LIMIT)?;
     }
     Ok((Ok(response), list.decode_field(tag::LEASE_CLOCK)?))
 }

@@ -54,6 +54,9 @@ pub struct Load {
     /// ping's sender.
     #[serde(skip)]
     pub rack_standby_count: Option<u32>,
+    /// A tagged field of a ping reply: the result of `Replication::get_backlog_limit`.
+    #[serde(skip)]
+    pub backlog_limit: Option<u64>,
 }
 
 /// How late a server's timers were in the last minute.

@@ -4,6 +4,7 @@
 //! after a restart, to supply entries to whoever seals their epoch. A log that is missing, damaged
 //! or older than its mark in the bucket supplies nothing.
 
+mod backlog;
 mod erasure;
 mod file;
 pub(crate) mod mark;
@@ -14,7 +15,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -171,6 +172,9 @@ fn compute_write_timeout(runs: &[Run]) -> Duration {
 pub(crate) struct WriteAheadLog {
     state: Mutex<State>,
     batch_due: Notify,
+    /// Copies of the size of all entries and of its mean for a tenant, which a ping reads without the lock.
+    total_bytes: AtomicU64,
+    mean_bytes: AtomicU64,
     erasure_due: Notify,
     ended_erasure_count: watch::Sender<u64>,
     /// Set while files that could not be read at the start may still exist.
@@ -222,6 +226,7 @@ impl WriteAheadLog {
         if files.has_written_bytes() {
             recovered.erasures.record_unknown_entries();
         }
+        self.publish_size(&recovered);
         *self.state.lock() = recovered;
         self.is_unread.store(files.has_read_error, Relaxed);
         (files, missing_logs)
@@ -241,15 +246,18 @@ impl WriteAheadLog {
             first_index,
             entries,
         };
-        self.state.lock().queue_run(run, driver);
+        let mut state = self.state.lock();
+        state.queue_run(run, driver);
+        self.publish_size(&state);
+        drop(state);
         self.batch_due.notify_one();
     }
 
     /// Forgets the first `entry_count` entries of `epoch`, and all those of earlier epochs.
     pub fn release_entries(&self, tenant: &TenantName, epoch: Epoch, entry_count: u64) {
-        self.state
-            .lock()
-            .release_entries(tenant, epoch, entry_count);
+        let mut state = self.state.lock();
+        state.release_entries(tenant, epoch, entry_count);
+        self.publish_size(&state);
     }
 
     /// Returns the entries that the earlier process `incarnation` persisted in `epoch`, if that is known.
@@ -275,15 +283,6 @@ impl WriteAheadLog {
         })
     }
 
-    /// Returns whether the entries of all tenants exceed `max_bytes`, and those of `tenant` are at least half of the mean.
-    fn is_cause_of_excess(&self, tenant: &TenantName, max_bytes: u64) -> bool {
-        let state = self.state.lock();
-        state.byte_count > max_bytes
-            && (state.runs.get(tenant)).is_some_and(|run| {
-                count_entry_bytes(&run.entries) * 2 * state.runs.len() as u64 >= state.byte_count
-            })
-    }
-
     /// Returns each tenant of which the log holds entries, with their epoch.
     pub fn list_epochs(&self) -> Vec<(TenantName, Epoch)> {
         let state = self.state.lock();
@@ -301,11 +300,6 @@ impl WriteAheadLog {
 }
 
 impl Replication {
-    /// Returns whether the entries of this server's groups exceed `--page-memory`, and `tenant` must add none.
-    pub(super) fn is_backlog_over_budget(&self, tenant: &TenantName) -> bool {
-        (self.wal).is_cause_of_excess(tenant, self.process.options.page_memory.as_u64())
-    }
-
     /// Answers `TenantRequest::ReadRecoveredLog`. `Reply::Refused` says that the log is lost, which an unreadable one need not be.
     pub fn answer_recovered_log_request(
         &self,
