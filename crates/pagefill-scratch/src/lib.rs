@@ -6,14 +6,12 @@
 //! [`BufferedFile`], which stops waiting for a stalled disk.
 
 mod buffered_file;
-mod call_monitor;
 mod disk_call;
 mod probe;
 mod temporary_space;
 mod verified_file;
 
 pub use buffered_file::BufferedFile;
-pub use call_monitor::{FileCall, FileCallMonitor};
 pub use disk_call::{STALL_TIMEOUT, StallScope};
 pub use probe::{is_directory_writable, measure_write_stall};
 pub use temporary_space::{

@@ -2,14 +2,6 @@
 
 use pagefill_hrana::{CommitState, Error};
 
-/// Why a running statement must give up the write lock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OverdueCause {
-    StatementTimeout,
-    /// A call on a file in `TMPDIR` has stalled.
-    TemporaryFile,
-}
-
 /// Why an operation on the database file failed, which SQLite reduces to a result code.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FileFailure {

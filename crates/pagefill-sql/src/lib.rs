@@ -48,7 +48,7 @@ pub use counters::{Counters, SetZeros};
 pub use dump::list_false_shadow_tables;
 pub use executor::{FileRecovery, RowCounts};
 pub use expected_transaction::{Boundary, ExpectedTransaction};
-pub use failure::{FileFailure, LostResult, OverdueCause};
+pub use failure::{FileFailure, LostResult};
 pub use fault::{Fault, FaultScope, record_fault};
 pub use intent::{
     Intent, classify_requests, has_schema_change, has_write_statement, may_commit,

@@ -7,7 +7,6 @@ use std::time::Instant;
 
 use pagefill_hrana::Error;
 use pagefill_runtime::inline;
-use pagefill_scratch::FileCallMonitor;
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
@@ -56,7 +55,6 @@ pub(crate) struct Sandbox {
     pub deadline: Option<Instant>,
     /// Present while a statement runs: when it is overdue, as no progress callback has ended it.
     pub hard_deadline: Option<Instant>,
-    pub file_call_monitor: FileCallMonitor,
     pub progress: Progress,
     pub should_stop: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub profile: ClientProfile,

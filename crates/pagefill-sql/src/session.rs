@@ -26,8 +26,8 @@ use crate::executor::{Executor, RowCounts, RowSink, get_single_statement};
 use crate::lexer::{ParsedStatement, StatementKind};
 use crate::sandbox::{Activity, Sandbox};
 use crate::{
-    Access, ClientProfile, Counters, FaultScope, FileFailure, FileRecovery, Limits, OverdueCause,
-    SchemaSource, StatementCost, StatementCosts, StoredSql, TemporaryTables,
+    Access, ClientProfile, Counters, FaultScope, FileFailure, FileRecovery, Limits, SchemaSource,
+    StatementCost, StatementCosts, StoredSql, TemporaryTables,
 };
 
 pub struct Session {
@@ -176,15 +176,12 @@ impl Session {
 
     /// Returns a function, for other threads, that tells whether a statement is overdue. Neither a
     /// progress callback nor an allocation has been able to stop it, and its commit hook has not run.
-    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> Option<OverdueCause> + Send> {
-        const TEMPORARY_FILE_TIMEOUT: Duration = Duration::from_secs(5);
+    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> bool + Send> {
         let sandbox = self.executor.sandbox.clone();
         Box::new(move || {
-            let sandbox = (sandbox.try_lock()).filter(|sandbox| !sandbox.is_committing)?;
-            if sandbox.file_call_monitor.get_call_duration() > TEMPORARY_FILE_TIMEOUT {
-                return Some(OverdueCause::TemporaryFile);
-            }
-            (Instant::now() > sandbox.hard_deadline?).then_some(OverdueCause::StatementTimeout)
+            let sandbox = (sandbox.try_lock()).filter(|sandbox| !sandbox.is_committing);
+            (sandbox.and_then(|sandbox| sandbox.hard_deadline))
+                .is_some_and(|deadline| Instant::now() > deadline)
         })
     }
 

@@ -229,7 +229,7 @@ impl WriteAccess {
             return;
         };
         let admission = (file.write_access.as_ref()).and_then(|access| access.admission.clone());
-        if let Some(admission) = admission.filter(|_| (file.find_overdue_cause)().is_some()) {
+        if let Some(admission) = admission.filter(|_| (file.is_overdue)()) {
             let changes = file.take_changes();
             if !changes.is_empty() {
                 // The request must not be discarded, and run again, at a later miss.
@@ -416,7 +416,7 @@ impl Database {
             observe_vacuums(&connection, vacuum_page_count);
             let mut session = Session::new(connection, self.options.limits.clone(), take_failure)?;
             file.lock().handle = Arc::downgrade(&file);
-            file.lock().find_overdue_cause = session.share_overdue_check();
+            file.lock().is_overdue = session.share_overdue_check();
             file.lock().has_only_deletes = session.share_delete_flag();
             file.lock().has_statistics_write = session.share_statistics_flag();
             let shared = file.clone();

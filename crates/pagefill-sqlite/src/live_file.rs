@@ -10,7 +10,7 @@ use std::{
 
 use pagefill_format::{PageNumber, Txid, btree::is_interior_page};
 use pagefill_runtime::inline;
-use pagefill_sql::{FileFailure, FileRecovery, OverdueCause, Pacer, PageAccess, SchemaSource};
+use pagefill_sql::{FileFailure, FileRecovery, Pacer, PageAccess, SchemaSource};
 use pagefill_storage::block_on;
 use pagefill_volume::{Change, Snapshot, TransactionMemory, Volume, VolumeError};
 use parking_lot::Mutex;
@@ -57,7 +57,7 @@ pub(crate) struct LiveFile {
     /// The file itself, by which the write lock names its holder.
     pub handle: Weak<Mutex<Self>>,
     /// Whether the session's running statement has resisted a timeout.
-    pub find_overdue_cause: Box<dyn Fn() -> Option<OverdueCause> + Send>,
+    pub is_overdue: Box<dyn Fn() -> bool + Send>,
     pub volume: Arc<Volume>,
     /// SQLite's caches are valid in this generation of the volume only.
     pub generation: u64,
@@ -128,7 +128,7 @@ impl LiveFile {
     ) -> Self {
         Self {
             handle: Weak::new(),
-            find_overdue_cause: Box::new(|| None),
+            is_overdue: Box::new(|| false),
             generation: volume.get_generation(),
             memory: TransactionMemory::new(volume.clone()),
             is_overwriting: false,
@@ -182,18 +182,9 @@ impl LiveFile {
     /// Releases the write lock of an overdue statement, which then can neither read nor commit. A
     /// request that has committed keeps it, as its changes must be submitted before any other.
     pub fn release_overdue_lock(&mut self) {
-        if self.write_guard.is_some()
-            && self.changes.is_empty()
-            && let Some(cause) = (self.find_overdue_cause)()
-        {
+        if self.write_guard.is_some() && self.changes.is_empty() && (self.is_overdue)() {
             self.write_guard = None;
-            let error = match cause {
-                OverdueCause::StatementTimeout => FileError::Overdue,
-                OverdueCause::TemporaryFile if self.is_writing => FileError::TemporaryFileStalled,
-                // A query needs no lock, and a VACUUM that has committed must not fail.
-                OverdueCause::TemporaryFile => return,
-            };
-            (self.last_error, self.has_failed_read) = (Some(error), true);
+            (self.last_error, self.has_failed_read) = (Some(FileError::Overdue), true);
         }
     }
 
@@ -275,10 +266,9 @@ impl LiveFile {
         let error = self.last_error.take()?;
         let has_failed_read = std::mem::take(&mut self.has_failed_read);
         let create_failure = match error {
-            FileError::Overdue
-            | FileError::ReadOverdue
-            | FileError::TemporaryFileStalled
-            | FileError::Cancelled(_) => FileFailure::Overdue,
+            FileError::Overdue | FileError::ReadOverdue | FileError::Cancelled(_) => {
+                FileFailure::Overdue
+            }
             _ if has_failed_read => FileFailure::Read,
             FileError::StaleSnapshot => FileFailure::StaleSnapshot,
             FileError::LockTimeout(_) => FileFailure::LockTimeout,
@@ -510,7 +500,7 @@ impl DatabaseFile for LiveFile {
             }
             let stop = StopCheck {
                 pacer: self.pacer.as_deref(),
-                find_overdue_cause: &self.find_overdue_cause,
+                is_overdue: &self.is_overdue,
             };
             self.read_count += 1;
             if self.read_count.is_multiple_of(READS_PER_STOP_CHECK) {
@@ -622,7 +612,7 @@ impl DatabaseFile for LiveFile {
         let transaction = require_transaction(&mut self.transaction)?;
         let pages = std::mem::take(&mut transaction.written_pages);
         let snapshot = transaction.snapshot.clone();
-        let change = snapshot.create_change(pages, transaction.page_count)?;
+        let change = snapshot.create_change(pages, transaction.page_count);
         // Until its first commit a request can be stopped, and the failure of an upload undoes it.
         if change.has_spilled() && self.changes.is_empty() {
             self.acquire_write_lock(WriteStage::Begin)?;

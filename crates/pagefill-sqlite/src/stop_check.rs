@@ -3,7 +3,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use pagefill_sql::{OverdueCause, Pacer};
+use pagefill_sql::Pacer;
 use pagefill_storage::block_on;
 use tokio::time::timeout;
 
@@ -16,7 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy)]
 pub(crate) struct StopCheck<'a> {
     pub pacer: Option<&'a dyn Pacer>,
-    pub find_overdue_cause: &'a dyn Fn() -> Option<OverdueCause>,
+    pub is_overdue: &'a dyn Fn() -> bool,
 }
 
 /// Returns the error of a request that `pacer` has stopped.
@@ -33,9 +33,9 @@ impl StopCheck<'_> {
         if self.pacer.is_some_and(Pacer::is_stopped) {
             return Err(report_stop(self.pacer));
         }
-        match (self.find_overdue_cause)() {
-            Some(OverdueCause::StatementTimeout) => Err(FileError::ReadOverdue),
-            _ => Ok(()),
+        match (self.is_overdue)() {
+            true => Err(FileError::ReadOverdue),
+            false => Ok(()),
         }
     }
 

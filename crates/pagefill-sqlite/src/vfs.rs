@@ -42,8 +42,6 @@ pub enum FileError {
     Overdue,
     #[error("the statement has been reading pages past statement-timeout or schema-change-timeout")]
     ReadOverdue,
-    #[error("the statement has waited for a stalled file in TMPDIR, and has lost the write lock")]
-    TemporaryFileStalled,
     #[error("this server does not own the tenant")]
     NotOwner,
     #[error("{0}")]

@@ -208,7 +208,8 @@ impl Volume {
 
     pub(crate) fn must_pass_readers(&self) -> bool {
         let (state, max_bytes) = (self.state.read(), self.limits.memory.budget_bytes / 2);
-        state.change_charge.is_cause_of_excess(max_bytes) || state.base.mark.txid < state.required_txid
+        state.change_charge.is_cause_of_excess(max_bytes)
+            || state.base.mark.txid < state.required_txid
     }
 
     fn is_tail_cause_of_excess(&self, max_bytes: u64) -> bool {

@@ -8,7 +8,12 @@
 mod fetch;
 
 use std::{
-    collections::{BTreeMap, BTreeSet}, io, ops::Bound::*, os::unix::fs::FileExt, sync::Arc, time::Duration,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Bound::*,
+    os::unix::fs::FileExt,
+    sync::Arc,
+    time::Duration,
 };
 
 use pagefill_format::{PageNumber, Txid};
@@ -94,7 +99,10 @@ impl ReplacedPages {
             Excluded((page_number, txid)),
             Included((page_number, Txid::MAX)),
         );
-        self.versions.range(range).next().map(|(_, version)| version)
+        self.versions
+            .range(range)
+            .next()
+            .map(|(_, version)| version)
     }
 }
 
@@ -116,7 +124,9 @@ impl Volume {
         let file = file.expect("a local version has a file");
         drop(pages);
         let file = (file.try_lock_for(CHECKPOINT_TIMEOUT)).ok_or(io::ErrorKind::TimedOut)?;
-        file.0.read_exact_at(page, offset).map(|()| ReplacedPage::Read)
+        file.0
+            .read_exact_at(page, offset)
+            .map(|()| ReplacedPage::Read)
     }
 
     /// The caller holds the file lock, which `close_unused_page_file` takes too.
@@ -198,7 +208,8 @@ impl Volume {
                     (Some(_), _) => self.insert_replaced_page(key, &page)?,
                     (None, Some(layer)) => {
                         let mut pages = self.replaced_pages.lock();
-                        remote_space.extend_to(((pages.remote_keys.len() + 1) * page.len()) as u64)?;
+                        remote_space
+                            .extend_to(((pages.remote_keys.len() + 1) * page.len()) as u64)?;
                         pages.versions.insert(key, SavedVersion::Remote(layer));
                         pages.remote_keys.insert(key);
                     }
@@ -247,7 +258,10 @@ mod tests {
         let keys = [(1, 2), (1, 4), (1, 6), (1, 8), (1, 11), (2, 8)];
         let keys = keys.map(|(page_number, txid)| (page_number, Txid::new(txid)));
         let mut pages = ReplacedPages {
-            versions: keys.into_iter().zip((0..).map(SavedVersion::Local)).collect(),
+            versions: keys
+                .into_iter()
+                .zip((0..).map(SavedVersion::Local))
+                .collect(),
             ..ReplacedPages::default()
         };
         pages.free_unused_versions(&[1, 4].map(Txid::new), Txid::new(10));

@@ -6,7 +6,9 @@ use pagefill_format::{PageNumber, TenantName, Txid};
 use pagefill_runtime::inline;
 use parking_lot::RwLockReadGuard;
 
-use crate::{Change, Volume, VolumeError, WrittenPages, replaced_pages::ReplacedPage, state::State};
+use crate::{
+    Change, Volume, VolumeError, WrittenPages, replaced_pages::ReplacedPage, state::State,
+};
 
 /// Bytes of page 1 that change without changing any query's result: the change counter, the page
 /// count and the freelist, and then the two version fields.
@@ -160,7 +162,10 @@ impl Snapshot {
                 return Ok(None);
             }
             // A checkpoint saves a page before it writes it, so this must follow the read of the file.
-            match is_behind.then(|| self.read_replaced_page(page_number, page)).transpose()? {
+            match is_behind
+                .then(|| self.read_replaced_page(page_number, page))
+                .transpose()?
+            {
                 Some(ReplacedPage::Read) => version = Some(Txid::ZERO),
                 Some(ReplacedPage::Remote) => return Ok(None),
                 Some(ReplacedPage::Unchanged) | None => {}
@@ -207,18 +212,14 @@ impl Snapshot {
     }
 
     /// Returns the transaction that follows this snapshot with `pages`, for `append_change`.
-    pub fn create_change(
-        &self,
-        pages: WrittenPages,
-        page_count: u32,
-    ) -> Result<Arc<Change>, VolumeError> {
+    pub fn create_change(&self, pages: WrittenPages, page_count: u32) -> Arc<Change> {
         let change = pages.into_change(
             self.txid + 1,
             self.volume.page_size,
             self.page_count,
             page_count,
         );
-        Ok(change.into())
+        change.into()
     }
 
     /// Makes `change` visible to later snapshots, but not yet durable. Fails unless this snapshot is the newest.

@@ -29,7 +29,10 @@ impl Replica {
                 .unwrap_or_else(|| "earlier commits have not reached the disk".to_owned())
         } else if self.volume.is_tail_over_memory_budget() {
             "earlier commits have not been compacted, and fill half of --page-memory".to_owned()
-        } else if self.driver.is_backlog_over_budget(bucket.store.is_down(&bucket.format_key("log"))) {
+        } else if self
+            .driver
+            .is_backlog_over_budget(bucket.store.is_down(&bucket.format_key("log")))
+        {
             self.driver.handle_event(Event::Flush);
             "the commits that the bucket lacks fill --page-memory on one of the tenant's servers"
                 .to_owned()

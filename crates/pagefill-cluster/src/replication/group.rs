@@ -196,8 +196,9 @@ impl GroupDriver {
 
     /// Returns whether the tenant must take no more writes until the bucket has caught up.
     pub fn is_backlog_over_budget(&self, is_store_down: bool) -> bool {
-        (self.replication.upgrade())
-            .is_some_and(|replication| replication.is_backlog_over_budget(&self.tenant, is_store_down))
+        (self.replication.upgrade()).is_some_and(|replication| {
+            replication.is_backlog_over_budget(&self.tenant, is_store_down)
+        })
     }
 
     pub fn spawn_closure(&self, replica: Arc<Replica>) {

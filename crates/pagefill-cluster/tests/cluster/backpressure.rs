@@ -168,7 +168,8 @@ async fn read_transaction_outlasts_the_checkpoint_command() {
         never = use_stream => never,
     };
     // The argument of `abs` overflows unless the snapshot has its one row.
-    let check = "SELECT abs(-9223372036854775807 - (count(*) != 1 OR sum(instr(body, 'x')))) FROM item";
+    let check =
+        "SELECT abs(-9223372036854775807 - (count(*) != 1 OR sum(instr(body, 'x')))) FROM item";
     reader.execute(&[check]).await.unwrap();
 }
 

@@ -88,18 +88,12 @@ impl Executor {
         let deadline = sandbox.deadline.filter(|_| may_fail_late);
         let deadline = deadline.and_then(|deadline| deadline.checked_add(GRACE_PERIOD));
         sandbox.hard_deadline = deadline;
-        // A ROLLBACK must not fail because it has lost the write lock.
-        let monitor = (sandbox.activity != Activity::TransactionControl)
-            .then(|| sandbox.file_call_monitor.clone());
         drop(sandbox);
         let run = || match statement {
             Some(_) => self.begin_work(statement).and_then(|()| run()),
             None => (self.begin_work(None)).and_then(|()| catch_allocation_failure(run)?),
         };
-        let (result, refusal) = guard_allocations(deadline, || match monitor {
-            Some(monitor) => monitor.monitor_calls(run),
-            None => run(),
-        });
+        let (result, refusal) = guard_allocations(deadline, run);
         self.sandbox.lock().hard_deadline = None;
         (self.report_ignored_fault(result)).map_err(|error| match refusal {
             Some(Refusal::Timeout) => Error::new("SQLITE_INTERRUPT", "interrupted"),

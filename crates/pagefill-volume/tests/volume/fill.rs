@@ -43,9 +43,7 @@ async fn page_from_before_a_truncation_never_returns() {
 
     // SQLite may grow a file without writing the new pages, which then read as zeros.
     let snapshot = server.volume.begin_snapshot();
-    let change = snapshot
-        .create_change(Default::default(), page_count + 100)
-        .unwrap();
+    let change = snapshot.create_change(Default::default(), page_count + 100);
     snapshot.append_change(change.clone()).unwrap();
     drop(snapshot);
     assert!(
@@ -155,11 +153,7 @@ async fn snapshot_keeps_its_state_across_commits_and_compaction() {
         );
     }
     assert!(matches!(
-        snapshot.append_change(
-            snapshot
-                .create_change(write.pages.into(), write.page_count)
-                .unwrap()
-        ),
+        snapshot.append_change(snapshot.create_change(write.pages.into(), write.page_count)),
         Err(VolumeError::SnapshotExpired)
     ));
 }

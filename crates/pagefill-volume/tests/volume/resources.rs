@@ -444,7 +444,11 @@ async fn reader_outlasts_a_full_checkpoint() {
     let snapshot = server.volume.begin_snapshot();
     commit_pages(&mut owner, 50).await;
     server.log.catch_up(4, PRIORITY).await.unwrap();
-    server.volume.checkpoint_fully(Duration::from_secs(10)).await.unwrap();
+    server
+        .volume
+        .checkpoint_fully(Duration::from_secs(10))
+        .await
+        .unwrap();
     assert_eq!(server.volume.get_change_bytes(), 0);
     check_fetched_snapshot(&server, &snapshot, &owner).await;
 }

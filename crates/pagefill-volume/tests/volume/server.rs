@@ -88,7 +88,7 @@ impl Server {
     pub fn submit(&self, write: &Write) {
         let snapshot = self.volume.begin_snapshot();
         let change = snapshot.create_change(write.pages.clone().into(), write.page_count);
-        snapshot.append_change(change.unwrap()).unwrap();
+        snapshot.append_change(change).unwrap();
     }
 
     /// Like `commit`, with a random part of the pages spilled. Some were spilled in another version.
@@ -104,7 +104,7 @@ impl Server {
         }
         let snapshot = self.volume.begin_snapshot();
         let change = snapshot.create_change(pages, write.page_count);
-        snapshot.append_change(change.unwrap()).unwrap();
+        snapshot.append_change(change).unwrap();
         drop(snapshot);
         owner.commit(write, 1).await;
     }
@@ -125,7 +125,10 @@ impl Server {
                 return Ok(page.into());
             }
             if !self.volume.wait_for_replaced_page(page_number).await {
-                (self.volume.fetch_pages(vec![page_number], FetchOptions::default())).await?;
+                (self
+                    .volume
+                    .fetch_pages(vec![page_number], FetchOptions::default()))
+                .await?;
             }
         }
         panic!("page {page_number} is still absent after its fetches");

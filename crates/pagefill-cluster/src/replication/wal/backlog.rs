@@ -42,7 +42,11 @@ impl Replication {
 
     /// Returns whether `tenant`, which this server owns, has reached the limit of a member. While the
     /// store works, shipping bounds each tenant's entries, so the peers are not asked.
-    pub(in crate::replication) fn is_backlog_over_budget(&self, tenant: &TenantName, is_store_down: bool) -> bool {
+    pub(in crate::replication) fn is_backlog_over_budget(
+        &self,
+        tenant: &TenantName,
+        is_store_down: bool,
+    ) -> bool {
         let peer_limit = (is_store_down && self.wal.find_epoch(tenant).is_some())
             .then(|| self.find_peer_backlog_limit(tenant))
             .flatten();
