@@ -12,15 +12,15 @@
 
 **Fix.** Before a checkpoint passes a reader, `replaced_pages.rs` copies the versions that the reader needs to a verified temporary file. All readers of a tenant share it, and each version is copied once. Stopping the writers instead would give that power to a read-only token. Merging versions in memory would still bound a read by the page memory.
 
-**Missing and truncated pages.** Readers at first expired if a replaced page was not local, or if the database shrank by over 64 MiB (`tests/cases/sql/long_read_expires_when_database_shrinks.py`). The disk task now fetches the missing pages first, without any lock, and passes the readers only up to the txid for which it has fetched. It flushes after each round: without that, a small page memory evicted the pages before they were copied. A timeout replaces the limit of 64 MiB.
+**Missing and truncated pages.** Readers at first expired if a replaced page was not local, or if the database shrank by over 64 MiB (`tests/cases/sql/long_read_expires_when_database_shrinks.py`). A first fix fetched those pages before the checkpoint. Writers may be waiting for it, so the readers still expired after 3 s of fetching, or 5 s of copying truncated pages. Now the checkpoint records only the layer that holds such a version, and goes on. A background task fetches those versions into the file, first the one that a reader waits for. The `checkpoint` command passes the readers in the same way, and no longer expires them after 10 s.
 
-**Limits.** Writers may be waiting for the checkpoint, so the readers still expire if its fetch takes over 3 s, or its copying of truncated pages over 5 s. Both are open, and each has an `expected_failure_of_bug_88_*` test in `resources`. They also expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, at the `checkpoint` command's timeout, on a stalled disk, and when a missing page's layer has been collected.
+**Limits.** Readers expire, with the cause, if the file exceeds `--max-temporary-size` or cannot be written, on a stalled disk, and if the store fails the read of a version or has collected its layer.
 
-**The copy and other requests.** The copy holds its own volume's file lock and one of the server's 16 disk threads. Its test requires that a new read and another volume's checkpoint end meanwhile. The rest is by reading. Writers wait 15 s for page memory, so one fetch and copy delay them without failing them. An eviction from that volume waits for the copy, and so does its flush, on a second disk thread. Eight to 16 simultaneous copies could therefore delay other tenants' checkpoints by 5 s, and one that is over the memory budget would be skipped as on a stalled disk.
+**The copy and other requests.** The copy holds its own volume's file lock and one of the server's 16 disk threads. Its test requires that a new read and another volume's checkpoint end meanwhile. The rest is by reading. Writers wait 15 s for page memory, so one copy delays them without failing them. An eviction from that volume waits for the copy, and so does its flush, on a second disk thread. Eight to 16 simultaneous copies could therefore delay other tenants' checkpoints by 5 s, and one that is over the memory budget would be skipped as on a stalled disk.
 
-**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints`, `reader_outlasts_a_large_truncation`, `readers_outlast_commits_that_replace_missing_pages` and `reader_expires_if_a_replaced_page_cannot_be_fetched`. The last one and `memory_pressure_expires_only_the_readers_that_cause_it` relied on the bug to expire a reader. They now stall the store, and keep their assertions. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory`. `read_whose_snapshot_has_expired_names_the_page_memory` there now expires its reader by the `checkpoint` command, and has the same assertions. `expired_reads` covers the expiry by memory pressure, the repetition and its 10 s limit.
+**Tests:** in pagefill-volume's `resources`, `overlapping_readers_outlast_commits_that_exceed_the_budget`, `reader_on_another_thread_sees_its_snapshot_during_checkpoints`, `reader_outlasts_a_large_truncation`, `readers_outlast_commits_that_replace_missing_pages`, `reader_outlasts_a_fetch_of_4_seconds_which_delays_no_checkpoint`, `reader_outlasts_a_copy_of_truncated_pages_that_takes_6_seconds`, `reader_outlasts_a_full_checkpoint` and `reader_expires_if_a_replaced_page_cannot_be_fetched`. The last one and `memory_pressure_expires_only_the_readers_that_cause_it` relied on the bug to expire a reader. They now stall the store until its reads fail, and keep their assertions. In pagefill-cluster's `backpressure`, `read_outlasts_commits_that_exceed_the_page_memory` and `read_transaction_outlasts_the_checkpoint_command`. `expired_reads` covers the expiry by memory pressure, the repetition and its 10 s limit.
 
-**Cost.** A checkpoint that passes readers also reads and writes each version that they need. The file counts toward the tenant's temporary space, and its index is in memory. Missing and truncated pages can delay that checkpoint, and writers that wait for page memory, by up to 8 s.
+**Cost.** A checkpoint that passes readers also reads and writes each version that they need. The file counts toward the tenant's temporary space, and its index is in memory. Truncated and spilled pages can delay that checkpoint, and writers that wait for page memory, by 5 s.
 
 One client updated 40 MB in a loop for 30 s, beside four read transactions of 1.5 to 7.5 s, with 256 MiB of page memory. Each row is one run on a busy machine:
 

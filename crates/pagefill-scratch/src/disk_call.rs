@@ -8,7 +8,7 @@ use std::{
     cell::RefCell,
     io,
     path::{Path, PathBuf},
-    rc::Rc,
+    rc::{Rc, Weak},
     sync::mpsc::{self, RecvTimeoutError},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -38,32 +38,45 @@ struct AbandonedCall {
 
 static ABANDONED_CALLS: Mutex<Vec<AbandonedCall>> = Mutex::new(Vec::new());
 
-type StallCheck = Rc<dyn Fn(Duration) -> bool>;
+type StallCheck = dyn Fn(Duration) -> bool;
 
 thread_local! {
-    static STALL_CHECK: RefCell<Option<StallCheck>> = const { RefCell::new(None) };
+    /// Weak, since the scopes of coroutines that share a thread end in any order.
+    static STALL_CHECK: RefCell<Option<Weak<StallCheck>>> = const { RefCell::new(None) };
 }
 
 /// Decides when this thread abandons a call, until it is dropped.
-pub struct StallScope(Option<StallCheck>);
+pub struct StallScope {
+    _check: Rc<StallCheck>,
+    outer_check: Option<Weak<StallCheck>>,
+}
 
 impl StallScope {
     /// `should_abandon` gets the duration of the stall, which may have begun before the call.
     pub fn enter(should_abandon: impl Fn(Duration) -> bool + 'static) -> Self {
-        Self(STALL_CHECK.replace(Some(Rc::new(should_abandon))))
+        let check: Rc<StallCheck> = Rc::new(should_abandon);
+        Self {
+            outer_check: STALL_CHECK.replace(Some(Rc::downgrade(&check))),
+            _check: check,
+        }
     }
 }
 
 impl Drop for StallScope {
     fn drop(&mut self) {
-        STALL_CHECK.set(self.0.take());
+        // The destructor of another thread-local value may drop a coroutine.
+        _ = STALL_CHECK.try_with(|check| check.replace(self.outer_check.take()));
     }
 }
 
 /// Fails once this thread must stop waiting for a stall that began at `started_at`.
 fn check_stall(kind: CallKind, started_at: Instant) -> io::Result<()> {
     let duration = started_at.elapsed();
-    let should_abandon = match STALL_CHECK.with_borrow(Clone::clone) {
+    let should_abandon = match STALL_CHECK
+        .try_with(|check| check.borrow().as_ref()?.upgrade())
+        .ok()
+        .flatten()
+    {
         Some(should_abandon) => should_abandon(duration),
         // The rollback of a dropped connection holds the write lock.
         None => kind == CallKind::Write && duration >= STALL_TIMEOUT,

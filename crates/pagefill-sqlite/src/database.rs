@@ -92,9 +92,10 @@ pub trait WriteAdmission: Send + Sync {
     fn get_durable_txid(&self) -> Option<Txid> {
         None
     }
-    /// Returns the size beyond which a request's changes, like spilled ones, are durable only once uploaded.
-    fn get_upload_threshold(&self) -> u64 {
-        u64::MAX
+    /// Returns the size beyond which a request's pages, like spilled ones, need an upload before they are
+    /// submitted, if there is one below `byte_count`.
+    fn find_upload_threshold(&self, _byte_count: u64) -> Option<u64> {
+        None
     }
     /// Decides whether a transaction may commit although its changes need an upload afterwards. It can block.
     /// `has_committed` says that it is not the request's first.
@@ -102,7 +103,8 @@ pub trait WriteAdmission: Send + Sync {
         Ok(())
     }
     /// Uploads the request's `changes`, and sets the `uploaded_layer` of the last. Unless `is_committed`,
-    /// that is about to commit, and nothing need be done if the request may commit again.
+    /// that is about to commit, and nothing need be done if the request may commit again. If `is_committed`,
+    /// `FileError::Refused` undoes all commits of the request, whose results the caller must then discard.
     fn upload_changes(
         &self,
         _changes: &[Arc<Change>],
@@ -161,8 +163,8 @@ impl WriteAccess {
         (self.admission.as_ref()).map_or(Ok(()), |admission| admission.admit_write(stage))
     }
 
-    pub(crate) fn get_upload_threshold(&self) -> u64 {
-        (self.admission.as_ref()).map_or(u64::MAX, |admission| admission.get_upload_threshold())
+    pub(crate) fn find_upload_threshold(&self, byte_count: u64) -> Option<u64> {
+        self.admission.as_ref()?.find_upload_threshold(byte_count)
     }
 
     pub(crate) fn admit_deferred_upload(&self, has_committed: bool) -> Result<(), FileError> {
@@ -548,8 +550,11 @@ impl Database {
         let lock_state = std::mem::replace(&mut file.lock_state, LockState::Kept);
         file.report_page_reads(lock_state == LockState::Aborted);
         forbid_large_files();
-        // After a failure the changes are uploaded like any large entry, for which reads wait.
-        _ = file.upload_spilled_changes(None);
+        // After another failure the changes are uploaded like any large entry, for which reads wait.
+        if let Err(FileError::Refused(_)) = file.upload_spilled_changes(None) {
+            file.withdraw_changes();
+            self.run_ahead.drop_idle_connections();
+        }
         // Its admission may refer to the owner, which keeps the connections of open streams.
         file.write_access = None;
         if file.pacer.take().is_some() {

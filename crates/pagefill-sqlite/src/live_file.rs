@@ -1,6 +1,7 @@
 //! The database file of a connection whose results clients see. It returns true pages or an error.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -84,6 +85,9 @@ pub(crate) struct LiveFile {
     pub lock_state: LockState,
     changes: Vec<Arc<Change>>,
     change_bytes: u64,
+    /// The pages of the first `listed_change_count` of `changes`. Only a large request lists any.
+    changed_pages: BTreeSet<PageNumber>,
+    listed_change_count: usize,
     /// The state before the first of `changes`.
     pre_commit_snapshot: Option<Arc<Snapshot>>,
     /// Shared by the database's connections.
@@ -148,6 +152,8 @@ impl LiveFile {
             lock_state: LockState::Kept,
             changes: Vec::new(),
             change_bytes: 0,
+            changed_pages: BTreeSet::new(),
+            listed_change_count: 0,
             pre_commit_snapshot: None,
             published_snapshot,
             fixed_snapshot: None,
@@ -257,7 +263,8 @@ impl LiveFile {
 
     pub fn take_changes(&mut self) -> Vec<Arc<Change>> {
         self.unpublish_snapshot();
-        self.change_bytes = 0;
+        (self.change_bytes, self.listed_change_count) = (0, 0);
+        self.changed_pages.clear();
         self.memory.end_request();
         std::mem::take(&mut self.changes)
     }
@@ -327,17 +334,50 @@ impl LiveFile {
         }
     }
 
-    /// Uploads the request's changes, and `next_change`, if one has spilled and no layer holds them all.
+    /// Returns whether the last versions of the pages in memory of the request's changes, and of
+    /// `next_change`, exceed the upload threshold.
+    fn exceeds_upload_threshold(&mut self, next_change: Option<&Change>) -> bool {
+        let byte_count = self.change_bytes + next_change.map_or(0, Change::count_bytes);
+        let threshold = (self.write_access.as_ref())
+            .and_then(|access| access.find_upload_threshold(byte_count));
+        let Some(threshold) = threshold else {
+            return false;
+        };
+        let changes = &self.changes[self.listed_change_count..];
+        let pages = changes.iter().flat_map(|change| &change.pages);
+        (self.changed_pages).extend(pages.map(|(page_number, _)| *page_number));
+        self.listed_change_count = self.changes.len();
+        let pages = next_change.into_iter().flat_map(|change| &change.pages);
+        let new_pages = pages.filter(|(page_number, _)| !self.changed_pages.contains(page_number));
+        let page_count = self.changed_pages.len() + new_pages.count();
+        self.volume.page_size.to_byte_count(page_count as u64) > threshold
+    }
+
+    /// Returns whether the request's changes can become durable only as a layer of their own.
+    pub fn needs_upload(&mut self) -> bool {
+        self.changes.iter().any(|change| change.has_spilled())
+            || self.exceeds_upload_threshold(None)
+    }
+
+    /// Undoes the request's commits, which only this connection has seen, and expires it.
+    pub fn withdraw_changes(&mut self) {
+        // While it is published, so that no other connection begins a valid snapshot on them.
+        let snapshot = self.pre_commit_snapshot.as_ref();
+        (snapshot.expect("a commit follows its publication")).withdraw_later_changes();
+        self.take_changes();
+        self.is_expired = true;
+    }
+
+    /// Uploads the request's changes, and `next_change`, which has spilled, if they need a layer and have none.
     /// Others still read the state before them, and so need not wait.
     pub fn upload_spilled_changes(
         &mut self,
         next_change: Option<&Arc<Change>>,
     ) -> Result<(), FileError> {
+        let needs_upload = next_change.is_some() || self.needs_upload();
         let changes = self.changes.iter().chain(next_change);
         let is_uploaded = |change: &Arc<Change>| change.uploaded_layer.get().is_some();
-        if changes.clone().next_back().is_none_or(is_uploaded)
-            || !changes.clone().any(|change| change.has_spilled())
-        {
+        if changes.clone().next_back().is_none_or(is_uploaded) || !needs_upload {
             return Ok(());
         }
         prepare_to_block(&self.pacer)?;
@@ -617,9 +657,8 @@ impl DatabaseFile for LiveFile {
         if change.has_spilled() && self.changes.is_empty() {
             self.acquire_write_lock(WriteStage::Begin)?;
             self.upload_spilled_changes(Some(&change))?;
-        } else if let Some(access) = &self.write_access
-            && (change.has_spilled()
-                || self.change_bytes + change.count_bytes() > access.get_upload_threshold())
+        } else if (change.has_spilled() || self.exceeds_upload_threshold(Some(&change)))
+            && let Some(access) = &self.write_access
         {
             prepare_to_block(&self.pacer)?;
             access.admit_deferred_upload(!self.changes.is_empty())?;

@@ -57,7 +57,9 @@ impl Database {
         let depends_on_allocation = connection.session.depends_on_allocation();
         let mut file = connection.file.lock();
         let txid = file.dependency.finish_request(depends_on_allocation);
-        let is_valid = !file.is_expired && file.lock_state != LockState::Aborted;
+        // A verifier must not read a commit that may be withdrawn.
+        let is_valid =
+            !file.is_expired && file.lock_state != LockState::Aborted && !file.needs_upload();
         drop(file);
         let get_durable_txid = || admission.and_then(WriteAdmission::get_durable_txid);
         let is_verified = is_valid

@@ -29,6 +29,8 @@ pub struct Snapshot {
     pub allocation_txid: Txid,
     /// A txid that was already in the bucket when the snapshot began.
     pub durable_txid: Txid,
+    /// The length of `State::withdrawal_txids` when the snapshot began.
+    withdrawal_count: usize,
 }
 
 impl Volume {
@@ -63,6 +65,7 @@ impl Volume {
             header_txid: state.header_txid.min(txid),
             allocation_txid: state.allocation_txid.min(txid),
             durable_txid: state.get_durable_txid(),
+            withdrawal_count: state.withdrawal_txids.len(),
         }
     }
 
@@ -126,14 +129,17 @@ fn has_same_header(old: &[u8], new: &[u8]) -> bool {
 
 impl Snapshot {
     fn check_validity(&self, state: &State) -> Result<(), VolumeError> {
-        let is_valid = self.generation == state.generation && self.txid >= state.min_readable_txid;
+        let next_withdrawal_txid = state.withdrawal_txids.get(self.withdrawal_count);
+        let is_valid = self.generation == state.generation
+            && self.txid >= state.min_readable_txid
+            && next_withdrawal_txid.is_none_or(|txid| self.txid <= *txid);
         is_valid.then_some(()).ok_or(VolumeError::SnapshotExpired)
     }
 
     /// Returns whether no transaction has committed since the snapshot began.
     pub fn is_newest(&self) -> bool {
         let state = self.volume.state.read();
-        self.generation == state.generation && self.txid == state.get_head().0
+        self.check_validity(&state).is_ok() && self.txid == state.get_head().0
     }
 
     /// Reads a page without waiting for the network. Returns `None` if it must be fetched first,
@@ -220,6 +226,15 @@ impl Snapshot {
             page_count,
         );
         change.into()
+    }
+
+    /// Drops the changes after this snapshot, and expires the snapshots that include one. Their txids are
+    /// used again, so none may have been submitted, and no connection that has read one may be used again.
+    pub fn withdraw_later_changes(&self) {
+        let mut state = self.volume.state.write();
+        if self.generation == state.generation {
+            state.withdraw_changes_after(self.txid);
+        }
     }
 
     /// Makes `change` visible to later snapshots, but not yet durable. Fails unless this snapshot is the newest.

@@ -97,6 +97,8 @@ pub(crate) struct State {
     pub saved_txid: Txid,
     /// Checkpoints pass the readers until the base has reached this txid.
     pub required_txid: Txid,
+    /// The head after each withdrawal of changes, ascending. A snapshot that began earlier at a later txid has expired.
+    pub withdrawal_txids: Vec<Txid>,
     /// Increases when an owner is deposed or the base is reset, which expires every snapshot.
     pub generation: u64,
 }
@@ -122,6 +124,7 @@ impl State {
             min_readable_txid: Txid::ZERO,
             saved_txid: Txid::ZERO,
             required_txid: Txid::ZERO,
+            withdrawal_txids: Vec::new(),
             generation: 0,
         }
     }
@@ -264,12 +267,20 @@ impl State {
         self.versions.shrink_to(2 * self.versions.len());
     }
 
+    fn drop_changes_after(&mut self, last_txid: Txid) {
+        self.retain_changes(|txid| txid <= last_txid);
+        self.header_txid = self.header_txid.min(last_txid);
+        self.allocation_txid = self.allocation_txid.min(last_txid);
+    }
+
     pub fn discard_undurable_changes(&mut self) {
-        let durable_txid = self.get_durable_txid();
-        self.retain_changes(|txid| txid <= durable_txid);
-        self.header_txid = self.header_txid.min(durable_txid);
-        self.allocation_txid = self.allocation_txid.min(durable_txid);
+        self.drop_changes_after(self.get_durable_txid());
         self.generation += 1;
+    }
+
+    pub fn withdraw_changes_after(&mut self, last_txid: Txid) {
+        self.drop_changes_after(last_txid);
+        self.withdrawal_txids.push(last_txid);
     }
 
     /// Returns the lowest txid of a snapshot that no checkpoint has expired.

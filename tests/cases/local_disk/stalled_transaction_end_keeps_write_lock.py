@@ -4,7 +4,7 @@ Trigger: a transaction has temporary files when their disk is frozen (`fsfreeze`
 `--commit` COMMIT, or with `--savepoint` ROLLBACK TO. With `--cursor`, the disk is frozen before the last write of a
 cursor's file instead. `--control` ends the transaction before the disk is frozen.
 
-Expected: the transaction loses the write lock after 5 s, as it does in any other statement.
+Expected: the request releases the write lock within 5 s.
 """
 
 import shutil
@@ -29,12 +29,14 @@ STATEMENTS = {"--commit": "COMMIT", "--savepoint": "ROLLBACK TO before_update"}
 
 
 def start_cursor(cluster: Cluster, disk: Path) -> Future:
-    """Return the request of a cursor once that has written its file. Its last step runs until the statement timeout."""
+    """Return the request of a cursor once that has written its file. Its last query runs until the statement timeout."""
     server = cluster.get_running_server()
     statements = [
         "BEGIN IMMEDIATE",
         "SELECT zeroblob(1500000)",
         f"{generate_series(10**12)} SELECT count(*) FROM series",
+        # An open transaction would keep the lock until its idle timeout, on a healthy disk too.
+        "COMMIT",
     ]
     body = {"baton": None, "batch": {"steps": [{"stmt": {"sql": sql}} for sql in statements]}}
     request = ThreadPoolExecutor().submit(send_request, "POST", f"{server.url}/t/acme/v3/cursor", body)

@@ -6,6 +6,9 @@ clients' reads and writes go on. `--control` sends the insert without the query.
 
 With `--unspilled`, the servers have the default memory, and one pipeline commits three inserts of 50 MB, none of
 which spills. Reads must go on, whether the inserts commit or are refused. Its `--control` sends two inserts.
+
+With `--late`, the store takes the test write that precedes the commit, and fails the upload that follows it. The
+request must then apply nothing.
 """
 
 import sys
@@ -14,7 +17,7 @@ from harness import BugFound, Case, Cluster, RequestError, Resources, Stream, ru
 from support.cluster import SERVER_FLAGS, create_tenant
 from support.sql import generate_series, run_pipeline, try_sql
 
-CASES = [Case(bug=417), Case(bug=417, flags="--unspilled")]
+CASES = [Case(bug=417), Case(bug=417, flags="--unspilled"), Case(bug=417, flags="--late")]
 RESOURCES = Resources(seconds=120, memory_gib=2)
 
 
@@ -29,7 +32,8 @@ def check_tenant_after_failed_upload(cluster: Cluster, is_control: bool) -> str:
     owner, _, _ = create_tenant(cluster, "app", "replicated")
     cluster.execute_sql("app", "INSERT INTO t VALUES (1, 1)", "CREATE TABLE documents(body)")
     wait_until(lambda: cluster.call_admin("GET", "tenants/app")["state"] == "complete", "the fill")
-    cluster.set_store_faults({"kind": "down"})
+    is_late = "--late" in sys.argv
+    cluster.set_store_faults({"kind": "down", **({"key_contains": "layers/commit"} if is_late else {})})
     if is_unspilled:
         statements = [build_insert(50)] * (2 if is_control else 3)
     else:
@@ -42,6 +46,8 @@ def check_tenant_after_failed_upload(cluster: Cluster, is_control: bool) -> str:
     results = [try_sql(cluster, "app", sql, via=owner) for sql in later_statements]
     if errors := [str(result)[:90] for result in results if isinstance(result, RequestError)]:
         raise BugFound(f"the large request got {outcome}; expected {later_statements} to succeed, got {errors}")
+    if is_late and results[0] != [(0,)]:
+        raise BugFound(f"the large request got {outcome}; expected no row, got {results[0]}")
     return f"the large request got {outcome}, and later requests got {results}"
 
 

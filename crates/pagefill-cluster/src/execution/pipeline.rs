@@ -68,7 +68,7 @@ fn report_expired_snapshot(baton: &Baton) -> RequestError {
         .map_or(ErrorKind::Unavailable, |_| ErrorKind::StreamExpired);
     kind.with_message(
         "the snapshot of this read has expired, and no transaction is open any more: the commits \
-         since it began filled half of --page-memory, or a checkpoint could wait no longer; \
+         since it began filled half of --page-memory, and the pages that they replaced could not be saved; \
          read less at a time, or read from a fork",
     )
 }

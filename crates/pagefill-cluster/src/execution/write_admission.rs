@@ -58,8 +58,8 @@ pub(crate) struct WriteChecks {
     /// Absent in an inline run, which never spills.
     blocking_run: Option<(Arc<TimeSlicer>, Arc<Workload>)>,
     has_submitted_changes: AtomicBool,
-    /// Whether the store has taken a test write for an upload that follows the request's commits.
-    has_checked_store: AtomicBool,
+    /// The result of the request's one test write, for an upload that follows its commits.
+    store_check: OnceLock<Result<(), StorageError>>,
     /// Set at the request's first commit. Reads wait for its registration, which a timed key lacks.
     first_commit: OnceLock<Option<Arc<WriteRegistration>>>,
     /// As of the request's first write. Its own commits cannot leave memory before it ends.
@@ -83,7 +83,7 @@ impl WriteChecks {
             grant,
             lease,
             blocking_run,
-            has_checked_store: AtomicBool::new(false),
+            store_check: OnceLock::new(),
             has_submitted_changes: false.into(),
             first_commit: OnceLock::new(),
             page_memory: OnceLock::new(),
@@ -143,14 +143,17 @@ impl WriteChecks {
     /// Fails unless the store takes writes. A commit whose later upload fails would stop a replicated
     /// tenant, which otherwise works without the store.
     async fn check_store(&self) -> Result<(), StorageError> {
-        let log = &self.replica.log;
-        if log.lock_head().state.may_have_unshipped_tail() && !self.has_checked_store.load(Relaxed)
-        {
-            let key = log.bucket.format_key("layers/access-check");
-            retry_store_errors(|| async { Ok(log.bucket.store.probe_write(&key).await?) }).await?;
-            self.has_checked_store.store(true, Relaxed);
+        if self.is_replicated() && self.store_check.get().is_none() {
+            let bucket = &self.replica.log.bucket;
+            let key = bucket.format_key("layers/access-check");
+            let probe = || async { Ok(bucket.store.probe_write(&key).await?) };
+            _ = self.store_check.set(retry_store_errors(probe).await);
         }
-        Ok(())
+        self.store_check.get().cloned().unwrap_or(Ok(()))
+    }
+
+    fn is_replicated(&self) -> bool {
+        self.replica.log.lock_head().state.may_have_unshipped_tail()
     }
 
     /// Blocks until `upload` ends, the owner steps down or, if `may_stop`, the request is stopped.
@@ -205,8 +208,9 @@ impl WriteAdmission for WriteChecks {
         Some(*self.owner.durable_txid.borrow())
     }
 
-    fn get_upload_threshold(&self) -> u64 {
-        MAX_OUTAGE_RESIDENT_BYTES
+    fn find_upload_threshold(&self, byte_count: u64) -> Option<u64> {
+        (byte_count > MAX_OUTAGE_RESIDENT_BYTES && self.is_replicated())
+            .then_some(MAX_OUTAGE_RESIDENT_BYTES)
     }
 
     fn admit_deferred_upload(&self, has_committed: bool) -> Result<(), FileError> {
@@ -229,7 +233,17 @@ impl WriteAdmission for WriteChecks {
                 false => self.upload_with_retries(changes, slicer).await,
             }
         };
-        self.run_upload(upload, !is_committed)
+        match self.run_upload(upload, !is_committed) {
+            // Those commits could become durable only in the store, and would stop the tenant until it returns.
+            Err(error @ FileError::Upload(_)) if is_committed && self.is_replicated() => {
+                let message = format!("nothing of the request was applied: {error}");
+                let refusal = self
+                    .refusal
+                    .get_or_init(|| ErrorKind::Unavailable.with_message(message));
+                Err(FileError::Refused(refusal.to_string()))
+            }
+            result => result,
+        }
     }
 
     fn submit_overdue_changes(&self, changes: Vec<Arc<Change>>) {

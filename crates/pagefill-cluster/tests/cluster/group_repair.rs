@@ -158,6 +158,40 @@ async fn tenant_does_not_return_to_an_owner_that_still_cannot_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlog_is_limited_to_the_page_memory_of_a_peer() {
+    const ROW_BYTES: u64 = 100_000;
+    let page_memory = ByteSize::mib(8);
+    let mut cluster = Cluster::start(2, Durability::Bucket).await;
+    *cluster.network.page_memory.lock() = Some(page_memory);
+    cluster.start_server(2, None).await;
+    let owner = loop {
+        cluster.tenant = format!("{}x", cluster.tenant).parse().unwrap();
+        cluster.create_tenant(Durability::Replicated).await;
+        if let [owner @ (0 | 1), ..] = cluster.get_group(0).await {
+            break owner;
+        }
+    };
+    cluster.stop_store().await;
+    let sql = format!("INSERT INTO item VALUES (randomblob({ROW_BYTES}))");
+    let max_row_count = page_memory.as_u64() / ROW_BYTES;
+    let mut row_count = 0;
+    let error = loop {
+        match cluster.execute(owner, &sql).await {
+            Ok(_) => row_count += 1,
+            Err(error) => break error,
+        }
+        assert!(row_count <= max_row_count, "the peer is over its budget");
+        sleep(Duration::from_millis(20)).await;
+    };
+    assert!(error.message.contains("fill --page-memory"), "{error}");
+    assert!(row_count > max_row_count * 3 / 4, "{row_count} rows");
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), row_count);
+    (0..3).for_each(|index| cluster.set_store_delay(index, Duration::ZERO));
+    sleep(Duration::from_secs(60)).await;
+    cluster.execute(owner, &sql).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn backlogs_of_all_groups_are_limited_to_the_page_memory() {
     const ROW_BYTES: u64 = 100_000;
     let (network, page_memory) = (Arc::new(Network::default()), ByteSize::mib(8));

@@ -1,6 +1,7 @@
 //! A request depends on exactly the commits that it could tell were missing. None becomes durable here.
 
 mod verification;
+mod withdrawal;
 
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;

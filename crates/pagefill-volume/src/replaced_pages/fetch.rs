@@ -31,8 +31,9 @@ impl ReplacedPages {
             })
             .peekable();
         let layer = versions.peek()?.1.clone();
-        let batch = versions.filter(|(_, other)| other.get_id() == layer.get_id());
-        Some((layer, batch.map(|(key, _)| key).collect()))
+        let versions = versions.filter(|(_, other)| other.get_id() == layer.get_id());
+        let batch = versions.map(|(key, _)| key).collect();
+        Some((layer, batch))
     }
 }
 
