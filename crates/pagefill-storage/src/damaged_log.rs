@@ -1,7 +1,10 @@
 //! Deletes a tenant whose log has lost a record, and so cannot be read to its end or sealed.
 
 use futures::TryStreamExt;
-use pagefill_format::{LogRecord, LogState, Manifest, Slot, TenantLifecycle};
+use pagefill_format::{
+    EpochEnd, HistoryMark, LogRecord, LogState, MAX_HISTORY_LENGTH, Manifest, Position, Slot,
+    TenantLifecycle,
+};
 use pagefill_store::Priority;
 
 use crate::{
@@ -14,6 +17,14 @@ use crate::{
 /// The name's next tenant starts this many epochs after the last one that the bucket shows, since the
 /// lost records may have begun others.
 const EPOCH_MARGIN: u64 = 1000;
+
+/// No seal has this slot. An entry of `history` with it has the mark of a deleted tenant's last readable state.
+const UNSEALED_END_SLOT: Slot = Slot::new(999_999_999_999);
+
+/// Returns whether `end` records the deletion of a tenant whose log had lost a record.
+pub(crate) fn is_unsealed_end(end: &EpochEnd) -> bool {
+    end.seal_position.slot == UNSEALED_END_SLOT
+}
 
 pub struct DamagedLog {
     bucket: TenantBucket,
@@ -69,8 +80,22 @@ impl DamagedLog {
             }
             apply_deletion(manifest, end, &bucket.store);
             let state = &mut manifest.state;
-            (state.position.epoch, state.position.slot) =
-                (end.position.epoch + EPOCH_MARGIN, Slot::ZERO);
+            let seal_position = Position {
+                epoch: end.position.epoch + (EPOCH_MARGIN - 1),
+                slot: UNSEALED_END_SLOT,
+            };
+            let mark = HistoryMark {
+                epoch_nonce: end.epoch_nonce,
+                txid: end.txid,
+            };
+            if state.history.len() >= MAX_HISTORY_LENGTH {
+                state.history.pop_front();
+            }
+            state.history.push_back(EpochEnd {
+                seal_position,
+                mark,
+            });
+            state.position = seal_position.get_next_epoch();
             (state.is_deleted, state.ownership) = (true, None);
             Ok(())
         };
