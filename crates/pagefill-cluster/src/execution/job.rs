@@ -141,7 +141,7 @@ impl Job {
         let (account, initial_cpu_time) =
             (self.replica.get_account().clone(), read_thread_cpu_time());
         let _running_write = (self.owner.as_ref())
-            .filter(|_| self.may_write() || self.holds_write_lock())
+            .filter(|_| self.workload.intent != Intent::ReadOnly || self.holds_write_lock())
             .map(|(owner, _)| {
                 (owner.get_sessions().running_writes).register_write(slicer.progress.clone())
             });
