@@ -25,7 +25,7 @@ impl Replica {
 
     pub fn measure_owned_load(&self) -> Load {
         let (volume, owned_bytes) = (&self.volume, self.get_size());
-        // A paused fill needs no space, and a move would only resume it on another server.
+        // A paused fill needs no space, and would stay paused after a move.
         let is_paused =
             (self.get_owner()).is_some_and(|owner| *owner.get_fill().is_paused.borrow());
         Load {

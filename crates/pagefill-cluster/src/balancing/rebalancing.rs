@@ -41,6 +41,11 @@ impl Balancer {
         target_load: Load,
         mean_cost: Option<u64>,
     ) -> Option<(TenantName, Load)> {
+        // The group's check would drop the plan at once, and the target would ask again.
+        if self.peers.get_liveness(&target) == Liveness::Dead {
+            self.peers.start_ping(&target, CHECK_INTERVAL);
+            return None;
+        }
         let mut owned = self.replicas.list_owners();
         owned.retain(|(_, owner)| {
             !owner.standby_feed.is_move_planned()
@@ -139,15 +144,19 @@ impl Balancer {
                 load: self.update_load(),
                 mean_cost,
             };
-            match self.peers.send_live(source, message).await {
+            let is_refused = match self.peers.send_live(source, message).await {
                 Ok(Response::MovePlanned(tenant, load)) => {
-                    (self.incoming_tenants.lock()).insert(tenant, (load, Instant::now()));
+                    let previous =
+                        (self.incoming_tenants.lock()).insert(tenant, (load, Instant::now()));
                     own = self.update_load();
+                    // The source has dropped its earlier plan for this tenant, and may drop every one.
+                    previous.is_some()
                 }
-                _ => {
-                    peers.swap_remove(index);
-                    refusal_count += 1;
-                }
+                _ => true,
+            };
+            if is_refused {
+                peers.swap_remove(index);
+                refusal_count += 1;
             }
             self.peers.start_ping(source, Duration::ZERO);
         }
