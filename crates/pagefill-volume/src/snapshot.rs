@@ -173,6 +173,9 @@ impl Snapshot {
                 .transpose()?
             {
                 Some(ReplacedPage::Read) => version = Some(Txid::ZERO),
+                Some(ReplacedPage::Remote) if self.volume.closing.is_cancelled() => {
+                    return Err(VolumeError::Closed);
+                }
                 Some(ReplacedPage::Remote) => return Ok(None),
                 Some(ReplacedPage::Unchanged) | None => {}
             }

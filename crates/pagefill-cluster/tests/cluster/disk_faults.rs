@@ -150,3 +150,32 @@ async fn merge_on_a_stalled_disk_fails_and_stops_no_merge_in_memory() {
     };
     timeout(TIMEOUT, wait_for_snapshot).await.unwrap();
 }
+
+/// The database has only 18 MiB, so two layers would hold it.
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_190_layers_grow_with_the_writes_without_scratch_space() {
+    const UPDATE_COUNT: usize = 6;
+    let directory = tempfile::tempdir().unwrap();
+    let (node, tenant) = start_server(directory.path()).await;
+    let create_table =
+        "CREATE TABLE item AS SELECT randomblob(9 << 20) AS body FROM json_each('[0, 1]')";
+    execute_sql(&node, &tenant, create_table).await.unwrap();
+    (node
+        .tenants
+        .run_operation(&tenant, Operation::Snapshot)
+        .await)
+        .unwrap();
+    fs::remove_dir(directory.path().join("scratch")).unwrap();
+    for index in 0..UPDATE_COUNT {
+        let sql =
+            format!("UPDATE item SET body = randomblob(9 << 20) WHERE rowid = {index} % 2 + 1");
+        let response = execute_sql(&node, &tenant, &sql).await.unwrap();
+        assert!(!response.contains("error"), "{response}");
+        sleep(Duration::from_secs(20)).await;
+    }
+    let status = node.status.get_tenant_status(&tenant).await.unwrap();
+    assert!(
+        status.layer_count > UPDATE_COUNT,
+        "bug 190 is fixed; make this test require a bound: {status:?}"
+    );
+}
