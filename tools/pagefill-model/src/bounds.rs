@@ -30,6 +30,8 @@ const fn create_plan(peer_count: usize, is_replicated: bool) -> Plan {
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub(crate) clock_rates: Vec<u32>,
+    /// The host whose first process is drained, and joins groups that have not heard of that.
+    pub(crate) drained_host: Option<usize>,
     pub(crate) first_plan: Plan,
     /// How many writes the first owner has committed when the execution begins.
     pub(crate) first_write_count: u8,
@@ -55,6 +57,9 @@ impl Bounds {
         planted_bug: Option<PlantedBug>,
     ) -> Result<(World, Self), Violation> {
         let mut world = World::new(&self.clock_rates, None);
+        if let Some(host_index) = self.drained_host {
+            world.get_server_mut(host_index).is_drained = true;
+        }
         world.acquire_ownership(0, self.first_plan)?;
         (0..self.first_write_count).try_for_each(|_| world.commit_write(0))?;
         let lease_end = Duration::from_millis(SHORT_WAIT_MS);
@@ -80,6 +85,7 @@ pub fn list_scenarios() -> Vec<(String, Bounds)> {
     ] {
         let base = Bounds {
             clock_rates: vec![1000; 4],
+            drained_host: None,
             first_plan: plan,
             first_write_count: 1,
             limits: Counts {

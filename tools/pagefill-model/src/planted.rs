@@ -31,6 +31,8 @@ pub enum PlantedBug {
     EarlySuspension,
     /// Rule 4: the wait after a suspension begins when that is sent
     UnstoredSuspension,
+    /// A drained server syncs and acknowledges entries
+    DrainedServerPersists,
     /// Rule 2: an owner ships an entry that no peer has
     UnannouncedCommit,
     /// Rule 4: a promise does not report the last grant

@@ -58,9 +58,10 @@ pub fn reveal_state(revealed: &mut Vec<WriteId>, database: &[WriteId]) -> Result
 
 impl World {
     /// Returns whether `member` has synced `write_id`, or had before its disk was wiped or replaced.
+    /// The disk of a drained server does not count.
     fn has_synced(&self, member: MemberId, write_id: WriteId) -> bool {
         match (self.find_server(member), self.recovered_logs.get(&member)) {
-            (Some(server), _) => server.log.has_synced(write_id),
+            (Some(server), _) => !server.is_drained && server.log.has_synced(write_id),
             (None, Some(RecoveredLog::Intact(log))) => log.has_synced(write_id),
             (None, _) => true,
         }

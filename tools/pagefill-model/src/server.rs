@@ -11,7 +11,7 @@ use pagefill_format::Txid;
 use pagefill_protocol::{Action, Event, Machine, MemberId, Now, majority_lease::MajorityLease};
 
 use crate::{
-    Violation, World,
+    PlantedBug, Violation, World,
     bucket::{Record, Successor, Write, WriteId, append_entry},
     disk::WriteAheadLog,
     properties::reveal_state,
@@ -43,6 +43,8 @@ pub struct Server {
     stored_count: usize,
     pub durable_txid: Txid,
     pub is_active: bool,
+    /// Its disk may be retired at any time, so it writes no entry to `log`.
+    pub is_drained: bool,
     /// The txid of each entry without pages that it has submitted and not yet revealed.
     pub pageless_submissions: BTreeMap<WriteId, Txid>,
     pub last_round: u64,
@@ -71,6 +73,7 @@ impl Server {
             stored_count: 0,
             durable_txid: Txid::ZERO,
             is_active: false,
+            is_drained: false,
             pageless_submissions: BTreeMap::new(),
             last_round: 0,
             waiting_rounds: BTreeMap::new(),
@@ -198,6 +201,12 @@ impl World {
                     token: token % (1 << TOKEN_BITS),
                     reply,
                 }
+            }
+            Action::Persist { .. }
+                if server.is_drained
+                    && self.planted_bug != Some(PlantedBug::DrainedServerPersists) =>
+            {
+                return Ok(());
             }
             Action::Persist {
                 epoch,

@@ -137,8 +137,11 @@ fn draw_bounds(rng: &mut Rng) -> Bounds {
         Restart::OldDisk,
     ];
     restarts.retain(|_| rng.bool());
+    // A generator of its own keeps the other draws of a seed independent of `drained_host`.
+    let mut drain_rng = rng.clone().fork();
     Bounds {
         clock_rates: hosts.iter().map(|_| choose(rng, &CLOCK_RATES)).collect(),
+        drained_host: (drain_rng.u8(..8) == 0).then(|| drain_rng.usize(1..hosts.len())),
         first_plan: choose(rng, plans),
         first_write_count: rng.u8(..3),
         limits: Counts {

@@ -75,7 +75,7 @@ impl World {
         Some(&*self.servers[get_host_index(id)]).filter(|server| server.id == id)
     }
 
-    fn get_server_mut(&mut self, host_index: usize) -> &mut Server {
+    pub(crate) fn get_server_mut(&mut self, host_index: usize) -> &mut Server {
         Arc::make_mut(&mut self.servers[host_index])
     }
 

@@ -115,8 +115,8 @@ async fn loss_is_accepted_by_a_server_whose_replica_is_about_to_be_closed_as_idl
     assert_eq!(cluster.count_rows(witness).await.unwrap(), 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
+/// With `keeps_owner_log`, two logs decide without an operator, but only if the witness's is found.
+async fn check_recovery_past_a_stale_record(keeps_owner_log: bool) {
     let (mut cluster, [owner, standby, witness], outsider) = crash_group().await;
     let (pattern, mut stale_keys) = (format!("/{witness},"), Vec::new());
     // Until a stale record sorts first.
@@ -133,9 +133,9 @@ async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
         cluster.network.bucket.put(&key, "".into()).await.unwrap();
     }
     cluster.crash_servers(&[outsider]);
-    for index in [owner, standby] {
-        cluster.start_server(index, None).await;
-    }
+    let owner_log = keeps_owner_log.then(|| cluster.get_wal_directory(owner));
+    cluster.start_server(owner, owner_log.as_deref()).await;
+    cluster.start_server(standby, None).await;
     cluster.isolate_server(standby);
     sleep(2 * SETTLING_TIME).await;
     cluster
@@ -144,8 +144,20 @@ async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
         .lock()
         .remove(&cluster.processes[standby].address);
     sleep(2 * SETTLING_TIME).await;
-    cluster.accept_data_loss(owner).await.unwrap();
+    if !keeps_owner_log {
+        cluster.accept_data_loss(owner).await.unwrap();
+    }
     assert_eq!(cluster.count_rows(owner).await.unwrap(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_of_a_dead_process_does_not_hide_the_log_of_the_running_one() {
+    check_recovery_past_a_stale_record(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_of_a_dead_process_does_not_prevent_a_takeover_with_two_logs() {
+    check_recovery_past_a_stale_record(true).await;
 }
 
 #[tokio::test(start_paused = true)]
