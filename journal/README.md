@@ -125,6 +125,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Continuous integration](continuous-integration.md)
 - [Flaky tests](flaky-tests.md)
 - [Checks that had been weakened](restored-checks.md)
+- [Checks that can fail, and what they find in 0059abb1](stricter-checks.md)
 - [Review against SQLite, S3 and Hrana](specification-review.md)
 - [Simplifying the source without changing behaviour](style-review.md)
 - [Suspected bugs from earlier journal entries](suspects-earlier.md)

@@ -17,7 +17,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, Resources, Server, run_case, wait_until
+from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support import driver_workload as workload
 from support.cluster import SMALL_SERVER_FLAGS
 from support.http_relay import HttpRelay, HttpRequest, HttpResponse, answer_gateway_timeout
@@ -42,7 +42,9 @@ FAULTS = (
     "kill_owner", "wipe_owner", "freeze_owner", "isolate_owner", "stall_owner_links", "lose_packets",
     "delay_store_writes", "delay_gateway", "delay_gateway_and_kill_proxy", "refuse_gateway",
 )  # fmt: skip
-PEER_DELAY_MS = 15
+PEER_DELAY_MS, LONG_PEER_DELAY_MS = 15, 35
+# How long a router waits past a request's deadline.
+ROUTER_GRACE_SECONDS = 0.1
 LONG_TIMEOUT_SECONDS = 60
 # It outlasts a short timeout and the 2 s after it, within which a driver reports an unknown outcome.
 GATEWAY_DELAY_SECONDS = 4
@@ -87,7 +89,7 @@ class Run:
 
     def start_clients(self, tenant: str) -> None:
         seeds = ",".join(f"{server.url}/t/{tenant}/" for server in self.servers)
-        proxy_url, script_weights = f"http://{self.proxy_address}", WEIGHTS | {"script": 60}
+        proxy_url, script_weights = f"http://{self.proxy_address}", WEIGHTS | {"script": 150}
         for driver, url, timeout, weights in [
             ("dbapi", seeds, LONG_TIMEOUT_SECONDS, WEIGHTS | {"script": 3}),
             ("aio", seeds, 0.3, WEIGHTS),
@@ -116,38 +118,40 @@ class Run:
                 f"{COMMITS_PER_RECOVERY} commits of {tenant}",
             )
 
-    def stall_links(self, tenant: str, owner: Server) -> None:
-        """Hold the owner's packets for about a takeover, while writes reach their deadlines around the stall's end."""
-        stall_seconds, router = self.generator.uniform(0.1, 0.35), self.generator.choice(self.servers)
+    def stall_links(self, tenant: str) -> None:
+        """Hold the owner's packets for about a takeover, while a router's writes time out around the stall's end."""
+        group, round_trip = self.cluster.wait_for_group(tenant), 2 * LONG_PEER_DELAY_MS / 1000
+        router = next(server for server in self.servers if server not in group)
+        stall_start = time.monotonic() + 0.05 + round_trip
+        stall_end = stall_start + 0.05 + self.generator.uniform(3, 8) * round_trip
 
-        def send_write(timeout_ms: int) -> None:
+        def send_write(expires_at: float) -> None:
+            timeout_ms = max(1, round((expires_at - ROUTER_GRACE_SECONDS - time.monotonic()) * 1000))
             self.operations[tenant].append(run_operation("http", f"{router.url}/t/{tenant}/", "autocommit", timeout_ms))
 
-        # A router waits 100 ms past a request's deadline.
-        timeouts_ms = [max(1, int(stall_seconds * 1000) - self.generator.randint(20, 90)) for _ in range(BURST_SIZE)]
-        writes = self.pool.map(send_write, timeouts_ms)
-        time.sleep(2 * PEER_DELAY_MS / 1000)
-        self.network.set_node_links(owner.index, release_time=time.monotonic() + stall_seconds)
+        writes = self.pool.map(send_write, [stall_end + random.uniform(0, round_trip) for _ in range(BURST_SIZE)])
+        time.sleep(max(0, stall_start - time.monotonic()))
+        self.network.set_node_links(group[0].index, release_time=stall_end)
         list(writes)
 
     @contextlib.contextmanager
     def delay_gateway(self) -> Iterator[None]:
-        """The gateway answers each new request with 504, and still forwards it after `GATEWAY_DELAY_SECONDS`."""
-        deliveries: list[Future[None]] = []
+        """The gateway answers each request with 504, and still forwards a write's first copy after `GATEWAY_DELAY_SECONDS`."""
+        deliveries: dict[bytes, Future[None]] = {}
 
         def deliver_request(request: HttpRequest) -> None:
             time.sleep(GATEWAY_DELAY_SECONDS)
             self.gateway.forward_request(request)
 
         def delay_request(request: HttpRequest) -> HttpResponse:
-            if request.body and len(deliveries) < BURST_SIZE:
-                deliveries.append(self.pool.submit(deliver_request, request))
+            if (b"INSERT INTO log" in request.body or b"COMMIT" in request.body) and request.body not in deliveries:
+                deliveries[request.body] = self.pool.submit(deliver_request, request)
             return answer_gateway_timeout(request)
 
         self.gateway.handle_request = delay_request
         yield
         self.gateway.handle_request = self.gateway.forward_request
-        for delivery in deliveries:
+        for delivery in list(deliveries.values()):
             delivery.exception()
 
     def inject_fault(self, name: str) -> None:
@@ -169,9 +173,11 @@ class Run:
                 time.sleep(seconds)
                 cluster.heal_links()
             case "stall_owner_links":
+                self.network.set_peer_links(delay_ms=LONG_PEER_DELAY_MS)
                 for _ in range(6):
-                    self.stall_links(tenant, cluster.wait_for_group(tenant)[0])
+                    self.stall_links(tenant)
                     self.wait_for_commits()
+                self.network.set_peer_links(delay_ms=PEER_DELAY_MS)
             case "lose_packets":
                 self.network.set_node_links(owner.index, includes_clients=True, loss=0.2)
                 time.sleep(seconds)
@@ -182,7 +188,8 @@ class Run:
                 cluster.set_store_faults()
             case "delay_gateway":
                 with self.delay_gateway():
-                    time.sleep(GATEWAY_DELAY_SECONDS - 1)
+                    # The first copies arrive while their settlements still cannot.
+                    time.sleep(GATEWAY_DELAY_SECONDS + 0.5)
             case "delay_gateway_and_kill_proxy":
                 with self.delay_gateway():
                     time.sleep(0.3)

@@ -9,6 +9,9 @@ from support.http import send_http
 from support.replay_checker import CONSTRAINT_ERROR, UNKNOWN_OUTCOME, Operation
 from support.sql import CLOSE, build_requests, decode_result
 
+# It outlasts a short fault, so that the `COMMIT` reaches the owner.
+LATE_COMMIT_DELAY_SECONDS = 0.25
+
 
 class RequestFailure(Exception):
     """A request without results. `args` has its code and its message."""
@@ -66,6 +69,7 @@ def run_operation(client: str, tenant_url: str, kind: str, timeout_ms: int) -> O
 
 
 def send_late_commit(stream: HttpStream, operation: Operation) -> None:
+    time.sleep(LATE_COMMIT_DELAY_SECONDS)
     try:
         if stream.execute_sql("COMMIT", close=True) == []:
             operation.error = f"COMMIT succeeded after {operation.error}"
