@@ -46,7 +46,7 @@ SIGTERM to the owner of a tenant under writes, among four servers of `b7658d8`, 
 | The store stays down, and a server outside the group stops instead | 10 to 15 s |
 | The store stays down or stalled | 36 s once, and three times the 60 s of `--shutdown-timeout`, with status 1 |
 
-So shutdowns of 30 s or more took a store outage. The timeouts of up to four rounds of handovers, of the record's deletion and of the usage upload add up. That is within the documented `--shutdown-timeout`, and docs/cli.md describes it. An earlier exit would stop a `replicated` tenant that still works, and lose the handover if the store returns. [Bug 509](bugs/509-slow-shutdown-without-store.md) has since accepted that.
+So shutdowns of 30 s or more took a store outage. The timeouts of up to four rounds of handovers, of the record's deletion and of the usage upload add up. That is within the documented `--shutdown-timeout`, and docs/cli.md describes it. An earlier exit would stop a `replicated` tenant that still works, and lose the handover if the store returns. [Bug 509](bugs/509-slow-shutdown-without-store.md) has since shortened the other shutdowns.
 
 ## Reproduced and open
 

@@ -140,7 +140,9 @@ impl ServeArgs {
         tracing::info!("shutting down");
         // The listener outlives the handover, during which requests go to the new owners.
         let shut_down = async {
-            node.shut_down_with(state.drain_clients()).await;
+            // The rest of the timeout is for the last requests.
+            node.shut_down_with(*self.shutdown_timeout / 4 * 3, state.drain_clients())
+                .await;
             server.await
         };
         let timeout = self.shutdown_timeout;

@@ -10,11 +10,12 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BugFound, Case, Cluster, RequestError, run_case
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.sql import retry_sql, try_sql
 
 CASES = [Case(bug=509, flags="down"), Case(bug=509, flags="stall --replicated")]
+RESOURCES = Resources(seconds=60)
 
 
 def check_shutdown(cluster: Cluster, is_control: bool) -> str:

@@ -9,7 +9,7 @@ use derive_new::new;
 use futures::{StreamExt, future::join_all, stream};
 use pagefill_format::{Seal, Successor};
 use pagefill_storage::CompactionGoal;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     balancing::group_selection::GroupSelector,
@@ -97,9 +97,21 @@ impl Drain {
         self.hand_over_tenants().await
     }
 
+    fn is_in_replicated_group(&self) -> bool {
+        let identity = &self.process.identity;
+        (self.replicas.list_replicas().iter())
+            .filter_map(|replica| replica.get_route().ownership)
+            .any(|group| {
+                group.is_replicated && group.iter_members().any(|member| member == identity)
+            })
+    }
+
     /// Returns once the store has answered no write for `STORE_OUTAGE_TIMEOUT`. A shutdown then skips
     /// what needs the store: its tenants fail over as after a crash, which loses no acknowledged write.
-    pub async fn wait_for_store_outage(&self) {
+    ///
+    /// A replicated group works without the store only while it is whole, so its members wait for
+    /// the store until `group_deadline`.
+    pub async fn wait_for_store_outage(&self, group_deadline: Instant) {
         let store = &self.process.bucket_lease.probe_store;
         loop {
             sleep(STORE_PROBE_INTERVAL).await;
@@ -108,13 +120,15 @@ impl Drain {
                     sleep(STORE_PROBE_INTERVAL).await;
                 }
             };
-            if timeout(STORE_OUTAGE_TIMEOUT, probe).await.is_err() {
-                tracing::warn!(
-                    "the object store has not answered for {STORE_OUTAGE_TIMEOUT:?}; shutting down without it"
-                );
-                return;
-            }
+            let wait_for_timeout = async {
+                sleep(STORE_OUTAGE_TIMEOUT).await;
+                while Instant::now() < group_deadline && self.is_in_replicated_group() {
+                    sleep(STORE_PROBE_INTERVAL).await;
+                }
+            };
+            tokio::select! { biased; () = probe => {}, () = wait_for_timeout => break }
         }
+        tracing::warn!("the object store does not answer; shutting down without it");
     }
 
     pub fn has_tenants(&self) -> bool {

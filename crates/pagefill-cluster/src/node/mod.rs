@@ -5,7 +5,10 @@ mod dispatch;
 mod local_read;
 pub(crate) mod suspicion;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::join_all};
@@ -194,14 +197,22 @@ impl Node {
 
     /// Hands every tenant over and leaves the cluster. Requests are still routed afterwards.
     pub async fn shut_down(self: &Arc<Self>) {
-        self.shut_down_with(async {}).await
+        self.shut_down_with(Duration::ZERO, async {}).await
     }
 
     /// Like `shut_down`, and runs `drain_clients` after the handovers, while this server is a member.
-    pub async fn shut_down_with(self: &Arc<Self>, drain_clients: impl Future<Output = ()>) {
+    /// In a store outage, a member of a replicated group stays in it for `outage_timeout`.
+    pub async fn shut_down_with(
+        self: &Arc<Self>,
+        outage_timeout: Duration,
+        drain_clients: impl Future<Output = ()>,
+    ) {
         let store_outage = CancellationToken::new();
         let watch_store = async {
-            self.drain.wait_for_store_outage().await;
+            self.drain
+                .wait_for_store_outage(tokio::time::Instant::now() + outage_timeout)
+                .await;
+            self.router.has_stopped_without_store.store(true, Relaxed);
             store_outage.cancel();
             std::future::pending().await
         };

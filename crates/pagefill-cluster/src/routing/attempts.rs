@@ -121,7 +121,7 @@ impl Router {
         // Without a key, a retry is looked up among the commits after the route's txid.
         let mut needs_lookup = !has_key && !self.routes.has_recent_route(tenant);
         let error = loop {
-            if let Err(error) = rounds.start_next(&self.process, tenant).await {
+            if let Err(error) = rounds.start_next(self, tenant).await {
                 break error;
             }
             let find_route = || {

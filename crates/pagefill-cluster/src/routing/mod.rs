@@ -11,7 +11,7 @@ pub(crate) mod router;
 pub(crate) mod routes;
 mod sweeps;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use derive_new::new;
 
@@ -28,4 +28,6 @@ pub(crate) struct Router {
     routes: Arc<RouteTable>,
     #[new(default)]
     pub false_suspicions: false_suspicions::FalseSuspicions,
+    #[new(default)]
+    pub has_stopped_without_store: AtomicBool,
 }

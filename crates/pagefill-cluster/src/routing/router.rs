@@ -51,7 +51,7 @@ impl Router {
     ) -> Result<Option<Bytes>, RequestError> {
         let mut rounds = Rounds::new();
         loop {
-            rounds.start_next(&self.process, tenant).await?;
+            rounds.start_next(self, tenant).await?;
             let (route, sent_at) = (self.routes.get_route(tenant), Instant::now());
             let request = TenantRequest::Read {
                 pipeline: pipeline.clone(),

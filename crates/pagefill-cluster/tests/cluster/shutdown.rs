@@ -8,15 +8,29 @@ use tokio::time::Instant;
 
 use crate::crashes::{Cluster, STALL_DURATION};
 
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(45);
+
 #[tokio::test(start_paused = true)]
-async fn shutdown_gives_up_on_a_stalled_store_and_loses_no_write() {
+async fn shutdown_gives_up_on_a_stalled_store_after_nine_seconds() {
+    let cluster = Cluster::start(4, Durability::Bucket).await;
+    let [owner, ..] = cluster.get_group(0).await;
+    (0..4).for_each(|index| cluster.set_store_delay(index, STALL_DURATION));
+    let started_at = Instant::now();
+    let shut_down = (cluster.get_node(owner)).shut_down_with(OUTAGE_TIMEOUT, async {});
+    shut_down.await;
+    assert_eq!(started_at.elapsed().as_secs(), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicated_owner_waits_for_a_stalled_store_until_the_timeout_and_loses_no_write() {
     let cluster = Cluster::start(4, Durability::Replicated).await;
     let [owner, standby, _] = cluster.get_group(0).await;
     (0..4).for_each(|index| cluster.set_store_delay(index, STALL_DURATION));
     cluster.insert_rows(owner, 3).await;
     let started_at = Instant::now();
-    cluster.get_node(owner).shut_down().await;
-    assert_eq!(started_at.elapsed().as_secs(), 9);
+    let shut_down = (cluster.get_node(owner)).shut_down_with(OUTAGE_TIMEOUT, async {});
+    shut_down.await;
+    assert_eq!(started_at.elapsed().as_secs(), OUTAGE_TIMEOUT.as_secs());
     cluster.crash_servers(&[owner]);
     (0..4).for_each(|index| cluster.set_store_delay(index, Duration::ZERO));
     while cluster.count_rows(standby).await.is_err() {}
