@@ -117,7 +117,7 @@ impl Connection {
     pub fn takes_write_lock(&self, statement: &str) -> bool {
         classify_statement(statement).is_write()
             && !creates_temporary_object(statement)
-            && !self.stream.may_have_temporary_objects()
+            && !self.stream.has_created_temporary_object()
     }
 
     /// Runs `statements` in one request, and stops at the first that fails. All or none of them are

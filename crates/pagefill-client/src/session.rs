@@ -71,6 +71,8 @@ pub(crate) struct Session {
     has_lost_auto_vacuum: bool,
     /// Whether a server may keep the stream's connection although `state` is empty again.
     has_modified_connection: bool,
+    /// Even after a rollback, the server may then take a write for one to a temporary table.
+    pub has_created_temporary_object: bool,
     /// Held by a request of a stream with temporary objects, and then by its settlement.
     settlement_lock: Arc<Mutex<()>>,
 }
@@ -91,6 +93,7 @@ impl Session {
             has_pending_auto_vacuum: false,
             has_lost_auto_vacuum: false,
             has_modified_connection: false,
+            has_created_temporary_object: false,
             settlement_lock: Arc::default(),
         }
     }
@@ -327,6 +330,7 @@ impl Session {
         if let Some(is_pending) = effects.leaves_auto_vacuum_pending {
             (self.has_pending_auto_vacuum, self.has_lost_auto_vacuum) = (is_pending, false);
         }
+        self.has_created_temporary_object |= effects.creates_temporary_object;
         self.has_modified_connection |= effects.creates_temporary_object
             || !effects.setting_names.is_empty()
             || effects.leaves_auto_vacuum_pending.is_some();

@@ -69,8 +69,8 @@ impl Stream {
         self.session.get_state().get_setting(name)
     }
 
-    pub fn may_have_temporary_objects(&self) -> bool {
-        self.session.get_state().may_have_temporary_objects
+    pub fn has_created_temporary_object(&self) -> bool {
+        self.session.has_created_temporary_object
     }
 
     pub fn start_receipt_heartbeats(&self) -> Option<Heartbeats> {

@@ -184,8 +184,14 @@ async fn only_a_write_to_the_tenant_waits_for_the_write_lock() {
     let service = Service::start(1, &["--transaction-idle-timeout", "60s"]).await;
     let (mut connection, mut writer) = (service.connect(), service.connect());
     // After the rollback, the server wrongly expects `t` to be a temporary table.
-    let script = "CREATE TEMP TABLE report (id); BEGIN; CREATE TEMP TABLE t (value); ROLLBACK";
+    assert!(connection.takes_write_lock("DELETE FROM t"));
+    let script = "BEGIN; CREATE TEMP TABLE t (value); ROLLBACK";
     connection.execute_script(script).await.unwrap();
+    assert!(!connection.takes_write_lock("DELETE FROM t"));
+    (connection
+        .execute("CREATE TEMP TABLE report (id)", ())
+        .await)
+        .unwrap();
     let script = "BEGIN; INSERT INTO t (value) VALUES (1)";
     writer.execute_script(script).await.unwrap();
     for sql in ["INSERT INTO report VALUES (1)", "UPDATE report SET id = 2"] {
