@@ -53,8 +53,8 @@ EXPECTED_ERRORS = (
     "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "STREAM_EXPIRED", "TRANSACTION_", "SQLITE_BUSY",
     "SQLITE_IOERR", "SQLITE_FULL", "SQLITE_ABORT", "TRANSPORT", "HRANA_", "SERVER_ERROR", "CONNECTION",
 )  # fmt: skip
-# The documented error of a stalled disk.
-STALLED_FILE_MESSAGE = "has waited for a stalled file"
+# The error of a write that its own settlement has cancelled.
+CANCELLED_WRITE_MESSAGE = "the connection to its client was lost"
 STORE_FAULTS = [
     {"kind": "stall", "method": "PUT"}, {"kind": "down"}, {"kind": "lose_reply", "probability": 0.4},
     {"kind": "apply_late", "delay_ms": 2500, "probability": 0.4}, {"kind": "slow", "delay_ms": 700},
@@ -71,7 +71,6 @@ class Run:
         self.operations: dict[str, list[Operation]] = {tenant: [] for tenant in TENANTS}
         self.binaries: dict[str, str] = {}
         self.faults: list[tuple[float, str]] = []
-        self.disk_stall_periods: list[tuple[float, float]] = []
         self.violations: list[str] = []
         self.counts: Counter[str] = Counter()
         self.max_recovery_seconds, self.is_stopped = 0.0, threading.Event()
@@ -245,8 +244,7 @@ class Run:
             if "large" in name:
                 self.wait_for_large_commit(tenant)
             self.record_fault(name, (tenant, [server.node_id for server in targets], seconds))
-            started_at = time.monotonic()
-            deadline = started_at + seconds
+            deadline = time.monotonic() + seconds
             if action in ("kill", "wipe"):
                 self.kill_servers(targets, action == "wipe")
             elif action == "terminate":
@@ -273,8 +271,6 @@ class Run:
             targets[0].process.wait(90)
         for server in targets:
             self.set_disk_state(server.node_id, "healthy")
-        if action == "stalled":
-            self.disk_stall_periods.append((started_at, time.monotonic()))
         if action in ("kill", "wipe", "terminate"):
             self.start_servers([server.node_id for server in targets])
         if exited := [server.node_id for server in servers if not server.is_running()]:
@@ -331,11 +327,6 @@ class Run:
             self.inject_fault(self.random.choice(faults))
         self.inject_fault("kill_fleet")
 
-    def is_explained_by_stalled_disk(self, operation: Operation) -> bool:
-        return STALLED_FILE_MESSAGE in operation.message and any(
-            start <= operation.end and operation.start <= end for start, end in self.disk_stall_periods
-        )
-
     def check_tenant(self, tenant: str) -> list[str]:
         def get_complete_status() -> Any:
             self.cluster.execute_sql(tenant, workload.READ_LOG)
@@ -358,7 +349,7 @@ class Run:
         ):
             violations.append("the copy differs from the replay")
         errors = [entry for entry in operations if entry.error and not entry.error.startswith(EXPECTED_ERRORS)]
-        errors = [entry for entry in errors if not self.is_explained_by_stalled_disk(entry)]
+        errors = [entry for entry in errors if CANCELLED_WRITE_MESSAGE not in entry.message]
         violations += [f"unexpected error: {entry}" for entry in errors[:3]]
         if OPTIONS.check_mutations and not violations and tenant == "small-bucket":
             for name, history in list_mutations(operations, order).items():

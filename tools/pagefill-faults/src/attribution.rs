@@ -15,8 +15,8 @@ pub(crate) const ROLLBACK_MESSAGE: &str = "rolled back by the client";
 pub(crate) const CLOSED_STREAM_MESSAGE: &str = "the server closed the stream";
 /// In `docs/sql.md`, the wait for the write lock.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
-/// The shortest limit that interrupts a statement: that of the wait for a stalled file.
-const STALLED_FILE_TIMEOUT: Duration = Duration::from_secs(5);
+/// No timeout of a server interrupts a statement sooner.
+const MIN_INTERRUPT_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ErrorKind {
@@ -136,7 +136,7 @@ impl FailedRequest {
             Unavailable => &[Outage],
             DiskFull => &[DiskError],
             Io => &[StoreError, DiskError],
-            Timeout if duration >= STALLED_FILE_TIMEOUT => &[StoreError, DiskError],
+            Timeout if duration >= MIN_INTERRUPT_DELAY => &[StoreError, DiskError],
             _ => &[],
         })
     }
