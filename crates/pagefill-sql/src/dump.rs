@@ -1,6 +1,7 @@
 //! Writes a database as SQL text that a tenant and the `sqlite3` shell can load.
 
 mod declaration;
+mod encoding;
 mod index_only;
 mod literal;
 mod load;
@@ -14,6 +15,7 @@ use std::fmt::Write;
 use pagefill_hrana::Error;
 use rusqlite::Connection;
 
+use self::encoding::TextEncoding;
 use self::literal::append_literal;
 pub(crate) use self::load::DumpStatement;
 use self::load::{CREATE_STAT4_SQL, LOCK_SQL, UNLOCK_SQL};
@@ -46,12 +48,12 @@ const INTERNAL_TABLE_STAGE: u8 = 3;
 const INDEX_STAGE: u8 = 4;
 
 /// Returns the statements that replace the definition of the object `name`, which was just created, by `sql`.
-fn format_schema_update(name: &str, sql: &str) -> String {
+fn format_schema_update(name: &str, sql: &str, encoding: TextEncoding) -> String {
     let [prefix, infix, suffix] = SCHEMA_UPDATE_PARTS;
     let mut text = format!("{UNLOCK_SQL}{SHELL_COMMENT};\n{prefix}");
-    append_literal(&mut text, sql.into());
+    append_literal(&mut text, sql.into(), encoding);
     text += infix;
-    append_literal(&mut text, name.into());
+    append_literal(&mut text, name.into(), encoding);
     format!("{text}{suffix}{SHELL_COMMENT};\n{LOCK_SQL}{SHELL_COMMENT};")
 }
 
@@ -65,7 +67,7 @@ fn check_name(name: &str) -> Result<(), Error> {
 }
 
 /// Returns the statements by which the shell creates the object `name`, whose definition is `sql`.
-fn format_definition(name: &str, sql: &str) -> String {
+fn format_definition(name: &str, sql: &str, encoding: TextEncoding) -> String {
     let (mut text, mut copied_length) = (String::new(), 0);
     // The shell takes either token for a semicolon if it begins a line that has no other.
     for token in split_tokens(sql).filter(|token| is_any_keyword(token, &["/", "GO"])) {
@@ -87,7 +89,7 @@ fn format_definition(name: &str, sql: &str) -> String {
         .find(is_terminated)
         .unwrap_or("*/;");
     if split_tokens(sql).any(|token| token.contains("\r\n")) {
-        _ = write!(text, "\n{}", format_schema_update(name, sql));
+        _ = write!(text, "\n{}", format_schema_update(name, sql, encoding));
         if split_tokens(sql)
             .take(3)
             .any(|token| is_any_keyword(token, &["INDEX"]))
@@ -125,6 +127,7 @@ fn write_rows(
 ) -> Result<(), Error> {
     let (name, list) = (quote_name(table), columns.join(","));
     check_name(&list)?;
+    let encoding = TextEncoding::read(connection)?;
     let mut statement = connection.prepare(&format!("SELECT {list} FROM main.{name}"))?;
     let (mut rows, mut line) = (
         statement.raw_query(),
@@ -137,7 +140,8 @@ fn write_rows(
         row_counts.set(counts);
         line.truncate(prefix_length);
         for index in 0..columns.len() {
-            append_literal(&mut line, catch_allocation_failure(|| row.get_ref(index))??);
+            let value = catch_allocation_failure(|| row.get_ref(index))??;
+            append_literal(&mut line, value, encoding);
             line.push(if index + 1 < columns.len() { ',' } else { ')' });
             writer.check_space(line.len())?;
         }
@@ -172,6 +176,8 @@ impl Executor {
     }
 
     fn write_objects(&mut self, writer: &mut SpoolWriter) -> Result<(), Error> {
+        let encoding = self.run_queries(TextEncoding::read)?;
+        writer.write_line(&format!("{}{SHELL_COMMENT};", encoding.format_pragma()));
         writer.write_line("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;");
         let objects: Vec<(String, String, u8)> = self.run_queries(|connection| {
             for pragma in ["application_id", "user_version"] {
@@ -185,6 +191,14 @@ impl Executor {
             Ok(objects.collect::<Result<_, _>>()?)
         })?;
         objects.iter().try_for_each(|(name, ..)| check_name(name))?;
+        // A row can violate a CHECK constraint if it was written under this pragma.
+        let has_check_constraint = objects.iter().any(|(_, sql, stage)| {
+            *stage == TABLE_STAGE
+                && split_tokens(sql).any(|token| is_any_keyword(token, &["CHECK"]))
+        });
+        if has_check_constraint {
+            writer.write_line("PRAGMA ignore_check_constraints=ON;");
+        }
         let mut shadow_tables = BTreeSet::new();
         let mut virtual_tables = Vec::new();
         for (name, sql, _) in objects
@@ -208,6 +222,7 @@ impl Executor {
                         sql,
                         virtual_tables.next().flatten(),
                         &objects,
+                        encoding,
                         writer,
                     )?;
                     continue;
@@ -229,9 +244,11 @@ impl Executor {
                     if self.run_queries(|connection| is_index_with_string(connection, sql))? =>
                 {
                     let keyword = format!("INDEX{DUMPED_INDEX_MARKER}");
-                    writer.write_line(&format_definition(name, sql).replacen("INDEX", &keyword, 1))
+                    writer.write_line(
+                        &format_definition(name, sql, encoding).replacen("INDEX", &keyword, 1),
+                    )
                 }
-                _ => writer.write_line(&format_definition(name, sql)),
+                _ => writer.write_line(&format_definition(name, sql, encoding)),
             }
             has_sequence_table |= *stage == TABLE_STAGE && is_autoincrement(sql);
             if matches!(*stage, TABLE_STAGE | INTERNAL_TABLE_STAGE) {
@@ -241,6 +258,9 @@ impl Executor {
         if objects.iter().any(|(name, ..)| name == "sqlite_stat1") {
             // The connection that loads the dump would not read the statistics otherwise.
             writer.write_line("ANALYZE sqlite_schema;");
+        }
+        if has_check_constraint {
+            writer.write_line("PRAGMA ignore_check_constraints=OFF;");
         }
         writer.write_line("COMMIT;");
         Ok(())
@@ -261,6 +281,7 @@ impl Executor {
         sql: &str,
         table: Option<VirtualTable<'_>>,
         objects: &[(String, String, u8)],
+        encoding: TextEncoding,
         writer: &mut SpoolWriter,
     ) -> Result<(), Error> {
         if let Some(table) = &table {
@@ -284,13 +305,13 @@ impl Executor {
         );
         for text in ["table", name, name, sql] {
             line.push(',');
-            append_literal(&mut line, text.into());
+            append_literal(&mut line, text.into(), encoding);
         }
         writer.write_line(&format!("{line});\n{LOCK_SQL};"));
         let shadow_tables = table.map(|table| table.shadow_tables).unwrap_or_default();
         for (name, sql, stage) in objects {
             if *stage == TABLE_STAGE && shadow_tables.contains(&name.to_ascii_lowercase()) {
-                writer.write_line(&format_definition(name, sql));
+                writer.write_line(&format_definition(name, sql, encoding));
                 self.write_table_rows(name, writer)?;
             }
         }

@@ -142,7 +142,7 @@ pub(super) fn write_index_only_table(
         .zip(&postings.occurrence_counts))
     .map(|(total, count)| total.saturating_sub(*count))
     .collect();
-    writer.write_line(&format_definition(table.name, &sql));
+    writer.write_line(&format_definition(table.name, &sql, table.encoding));
     let mut documents = DocumentWriter {
         connection,
         table,
@@ -163,7 +163,7 @@ pub(super) fn write_index_only_table(
     }
     table.write_settings(connection, writer)?;
     if let Joint::Separator(_) = joint {
-        writer.write_line(&format_schema_update(table.name, table.sql));
+        writer.write_line(&format_schema_update(table.name, table.sql, table.encoding));
     }
     Ok(())
 }
@@ -339,6 +339,7 @@ impl DocumentWriter<'_> {
         );
         self.remaining_row_count =
             (self.remaining_row_count.checked_sub(1)).ok_or_else(report_corruption)?;
+        let encoding = self.table.encoding;
         let mut line = format!("{}{}", self.table.format_insert(), document.rowid);
         for (index, tokens) in columns.iter().enumerate() {
             let remaining_count = &mut self.remaining_counts[index];
@@ -346,8 +347,14 @@ impl DocumentWriter<'_> {
                 (remaining_count.checked_sub(tokens.len() as u64)).ok_or_else(report_corruption)?;
             line.push(',');
             match stored_values.get(index) {
-                Some(value) if tokens.is_empty() => append_literal(&mut line, value.into()),
-                _ => append_literal(&mut line, ValueRef::Text(&self.join_tokens(tokens)?)),
+                Some(value) if tokens.is_empty() => {
+                    append_literal(&mut line, value.into(), encoding)
+                }
+                _ => append_literal(
+                    &mut line,
+                    ValueRef::Text(&self.join_tokens(tokens)?),
+                    encoding,
+                ),
             }
             self.writer.check_space(line.len())?;
         }

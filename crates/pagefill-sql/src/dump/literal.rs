@@ -4,6 +4,8 @@ use std::fmt::Write;
 
 use rusqlite::types::ValueRef;
 
+use super::encoding::TextEncoding;
+
 fn append_blob(text: &mut String, bytes: &[u8]) {
     let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
     text.push_str("X'");
@@ -19,8 +21,8 @@ fn append_float(text: &mut String, value: f64) {
     }
 }
 
-/// Appends a literal that SQLite reads back as exactly `value`.
-pub(super) fn append_literal(text: &mut String, value: ValueRef<'_>) {
+/// Appends a literal that SQLite reads back as exactly `value`, in a database with `encoding`.
+pub(super) fn append_literal(text: &mut String, value: ValueRef<'_>, encoding: TextEncoding) {
     match value {
         ValueRef::Null => text.push_str("NULL"),
         ValueRef::Integer(value) => _ = write!(text, "{value}"),
@@ -28,13 +30,14 @@ pub(super) fn append_literal(text: &mut String, value: ValueRef<'_>) {
         ValueRef::Real(value) => text.push_str(if value > 0.0 { "9e999" } else { "-9e999" }),
         ValueRef::Blob(bytes) => append_blob(text, bytes),
         ValueRef::Text(bytes) => match str::from_utf8(bytes) {
-            // The shell drops a carriage return at the end of a line.
-            Ok(value) if !value.contains(['\0', '\r']) => {
+            // The shell drops a carriage return at the end of a line, and SQLite's conversion to UTF-16
+            // replaces the two noncharacters.
+            Ok(value) if !value.contains(['\0', '\r', '\u{fffe}', '\u{ffff}']) => {
                 _ = write!(text, "'{}'", value.replace('\'', "''"))
             }
             _ => {
                 text.push_str("CAST(");
-                append_blob(text, bytes);
+                append_blob(text, &encoding.encode_text(bytes));
                 text.push_str(" AS TEXT)");
             }
         },

@@ -1,10 +1,12 @@
-//! Runs the statements by which a dump edits the schema table, without letting a client edit it.
+//! Runs the statements by which a dump edits the schema table, without letting a client edit it,
+//! and checks the dump's text encoding.
 
 use pagefill_hrana::Error;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::declaration::Declaration;
+use super::encoding::TextEncoding;
 use super::{SCHEMA_UPDATE_PARTS, SHELL_COMMENT};
 use crate::executor::{Executor, catch_allocation_failure};
 use crate::lexer::split_tokens;
@@ -19,6 +21,8 @@ pub(super) const CREATE_STAT4_SQL: &str =
 
 pub(crate) enum DumpStatement<'a> {
     Skipped,
+    /// Sets the encoding of a new file. A tenant cannot change its encoding, so it must have this one.
+    Encoding(TextEncoding),
     /// Replaces the definition of the newest object with a name. Both fields are SQL expressions.
     SchemaUpdate {
         name: &'a str,
@@ -31,6 +35,11 @@ impl<'a> DumpStatement<'a> {
         let statement = statement.strip_suffix(SHELL_COMMENT)?;
         if [UNLOCK_SQL, LOCK_SQL, CREATE_STAT4_SQL].contains(&statement) {
             return Some(Self::Skipped);
+        }
+        if let Some(encoding) =
+            (TextEncoding::ALL.into_iter()).find(|encoding| encoding.format_pragma() == statement)
+        {
+            return Some(Self::Encoding(encoding));
         }
         let [prefix, infix, suffix] = SCHEMA_UPDATE_PARTS;
         let (sql, name) =
@@ -62,8 +71,10 @@ impl Executor {
     /// A new tokenizer leaves an index that differs from its text, as a client's wrong INSERT can.
     /// Every structure in the shadow tables is still one that SQLite has written.
     pub fn run_dump_statement(&self, statement: &DumpStatement<'_>) -> Result<(), Error> {
-        let DumpStatement::SchemaUpdate { name, sql } = statement else {
-            return Ok(());
+        let (name, sql) = match statement {
+            DumpStatement::Skipped => return Ok(()),
+            DumpStatement::Encoding(encoding) => return self.check_encoding(*encoding),
+            DumpStatement::SchemaUpdate { name, sql } => (name, sql),
         };
         if self.sandbox.lock().should_stop.is_some() {
             return Ok(());
@@ -106,6 +117,20 @@ impl Executor {
             self.roll_back_connection()?;
         }
         result
+    }
+
+    fn check_encoding(&self, dump_encoding: TextEncoding) -> Result<(), Error> {
+        let tenant_encoding = self.run_queries(TextEncoding::read)?;
+        if tenant_encoding == dump_encoding {
+            return Ok(());
+        }
+        let message = format!(
+            "the dump's text encoding is {} and the tenant's is {}, so texts would compare differently; \
+             load the dump into a new file with `sqlite3`, and run `pagefill import`",
+            dump_encoding.get_name(),
+            tenant_encoding.get_name()
+        );
+        Err(Error::new("SQLITE_ERROR", message))
     }
 
     fn replace_definition(&self, rowid: i64, sql: &str) -> Result<(), Error> {

@@ -6,6 +6,7 @@ use pagefill_hrana::Error;
 use rusqlite::Connection;
 
 use super::declaration::{Declaration, Module};
+use super::encoding::TextEncoding;
 use super::index_only::write_index_only_table;
 use super::literal::append_literal;
 use super::postings::DROP_SQL;
@@ -25,6 +26,7 @@ pub(super) struct VirtualTable<'a> {
     pub name: &'a str,
     pub sql: &'a str,
     pub declaration: Declaration<'a>,
+    pub encoding: TextEncoding,
     /// Without the hidden ones.
     pub columns: Vec<String>,
     /// The hidden column of FTS4's option `languageid`.
@@ -106,6 +108,7 @@ impl<'a> VirtualTable<'a> {
             sql,
             language_column: declaration.get_value("languageid").map(str::to_owned),
             declaration,
+            encoding: TextEncoding::read(connection)?,
             columns,
             rowid_name,
             shadow_tables,
@@ -172,7 +175,7 @@ impl<'a> VirtualTable<'a> {
             connection.execute_batch(DROP_SQL)?;
             return write_index_only_table(connection, self, writer);
         }
-        writer.write_line(&format_definition(self.name, self.sql));
+        writer.write_line(&format_definition(self.name, self.sql, self.encoding));
         if self.declaration.module != Module::Stateless {
             write_rows(
                 connection,
@@ -217,7 +220,8 @@ impl<'a> VirtualTable<'a> {
             let mut line = format!("INSERT INTO {name}({columns}) VALUES");
             for index in 0..row.as_ref().column_count() {
                 line.push(if index == 0 { '(' } else { ',' });
-                append_literal(&mut line, catch_allocation_failure(|| row.get_ref(index))??);
+                let value = catch_allocation_failure(|| row.get_ref(index))??;
+                append_literal(&mut line, value, self.encoding);
             }
             writer.write_line(&(line + ");"));
         }

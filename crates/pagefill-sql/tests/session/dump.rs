@@ -134,3 +134,72 @@ fn dump_keeps_schema_text_that_the_shell_would_change() {
             .contains("CRLF")
     );
 }
+
+fn create_database(encoding: &str, script: &str) -> Database {
+    let database = Database {
+        directory: TempDir::new().unwrap(),
+    };
+    let connection = Connection::open(database.directory.path().join("test.db")).unwrap();
+    let script =
+        format!("PRAGMA encoding = '{encoding}'; CREATE TABLE t (a); DROP TABLE t; {script}");
+    connection.execute_batch(&script).unwrap();
+    database
+}
+
+#[test]
+fn dump_keeps_its_text_encoding_and_loads_only_into_a_tenant_with_it() {
+    const ENCODINGS: [&str; 3] = ["UTF-8", "UTF-16le", "UTF-16be"];
+    // In UTF-16, the blobs are a noncharacter and an unpaired surrogate.
+    let script = "CREATE TABLE t (a DEFAULT 'b\r\nc');
+        INSERT INTO t VALUES ('Łódź'), ('é' || char(13, 10, 0, 128512)), (CAST(x'ffff' AS TEXT)),
+            (CAST(x'4141d8d8' AS TEXT));
+        CREATE VIRTUAL TABLE stored USING fts5(a);
+        INSERT INTO stored VALUES ('lazy' || char(13, 10) || 'Łódź');
+        CREATE VIRTUAL TABLE contentless USING fts5(a, content = '');
+        INSERT INTO contentless VALUES ('lazy Łódź')";
+    let query_state = |database: &Database| -> String {
+        let sql = "SELECT concat_ws(' ', (SELECT group_concat(hex(a) ORDER BY a) FROM t),
+            (SELECT hex(sql) FROM sqlite_schema WHERE name = 't'), (SELECT hex(a) FROM stored('Łódź')),
+            (SELECT rowid FROM contentless('Łódź')))";
+        (database.connect().query_one(sql, [], |row| row.get(0))).unwrap()
+    };
+    for encoding in ENCODINGS {
+        let source = create_database(encoding, script);
+        let dump = read_dump(&mut source.open_session()).unwrap();
+        let file = Database {
+            directory: TempDir::new().unwrap(),
+        };
+        file.connect().execute_batch(&dump).unwrap();
+        assert_eq!(query_state(&file), query_state(&source), "{encoding}");
+        for tenant_encoding in ENCODINGS {
+            let tenant = create_database(tenant_encoding, "");
+            let request = StreamRequest::Sequence(dump.as_str().into());
+            let result = send_request(&mut tenant.open_session(), request, Access::ReadWrite);
+            if tenant_encoding == encoding {
+                result.unwrap();
+                assert_eq!(query_state(&tenant), query_state(&source), "{encoding}");
+            } else {
+                let expected = format!("is {encoding} and the tenant's is {tenant_encoding}");
+                assert!(result.unwrap_err().message.contains(&expected));
+            }
+        }
+    }
+}
+
+#[test]
+fn dump_loads_a_row_that_violates_a_check_and_enforces_the_check_afterwards() {
+    let script = "CREATE TABLE t (a check (a > 0)); PRAGMA ignore_check_constraints = ON;
+        INSERT INTO t VALUES (-1)";
+    let dump = read_dump(&mut create_database("UTF-8", script).open_session()).unwrap();
+    for copy in load_dump(&dump) {
+        assert_eq!(
+            query_text(&mut copy.open_session(), "SELECT concat(a) FROM t"),
+            "-1"
+        );
+    }
+    let copy = create_database("UTF-8", "");
+    let mut session = copy.open_session();
+    run_script(&mut session, &dump);
+    let error = run_sql(&mut session, "INSERT INTO t VALUES (-2)").unwrap_err();
+    assert!(error.message.contains("CHECK constraint failed"));
+}
