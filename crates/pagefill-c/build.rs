@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use std::{env, fs};
 
 const API_MARKER: &str = "PAGEFILL_API_MARKER";
-/// The features of Debian's build, whose symbols its drivers need, and locking for every connection.
+/// The features of Debian's build, whose symbols its drivers need, its behavior on local files, and
+/// locking for every connection.
 const OPTIONS: &str = "ENABLE_COLUMN_METADATA ENABLE_DBSTAT_VTAB ENABLE_FTS3 ENABLE_FTS3_PARENTHESIS \
     ENABLE_FTS4 ENABLE_FTS5 ENABLE_MATH_FUNCTIONS ENABLE_PREUPDATE_HOOK ENABLE_RTREE ENABLE_SESSION \
-    ENABLE_STMTVTAB ENABLE_UNLOCK_NOTIFY SOUNDEX THREADSAFE USE_URI";
+    ENABLE_STMTVTAB ENABLE_UNLOCK_NOTIFY LIKE_DOESNT_MATCH_BLOBS SECURE_DELETE SOUNDEX THREADSAFE USE_URI";
 
 /// Returns the name of the function if `text` starts with its definition.
 fn find_defined_name(text: &str) -> Option<&str> {
