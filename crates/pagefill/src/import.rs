@@ -64,7 +64,7 @@ pub struct ImportArgs {
     #[arg(long, conflicts_with_all = ["follow", "cutover"])]
     accept_missing_commits: bool,
 
-    /// Import a schema with a function or a decimal number that the servers may evaluate differently
+    /// Import a schema with a function, a decimal number or a foreign key that the servers may evaluate differently
     #[arg(long)]
     accept_server_semantics: bool,
 

@@ -1,6 +1,8 @@
 //! Finds the names that SQLite resolves against a join. It errs toward finding one.
 
-use pagefill_hrana::lexer::{Token, is_any_keyword, list_tokens, unquote_name};
+use pagefill_hrana::lexer::{
+    Token, is_any_keyword, list_tokens, starts_with_keywords, unquote_name,
+};
 
 /// The keywords that end a `FROM` clause.
 const CLAUSE_KEYWORDS: [&str; 7] = [
@@ -17,14 +19,16 @@ enum Join {
 /// `scope` starts with `SELECT` or `UPDATE`.
 fn find_join(scope: &[Token]) -> Option<Join> {
     let (mut join, mut is_in_from) = (None, false);
-    for window in scope.windows(3) {
-        let [token, next, after_next] = window else {
-            unreachable!("a window has three tokens")
+    for window in scope.windows(4) {
+        let [previous, token, next, after_next] = window else {
+            unreachable!("a window has four tokens")
         };
         if token.depth != scope[0].depth {
             continue;
         }
-        let is_from = is_any_keyword(token.text, &["FROM"]);
+        // `IS DISTINCT FROM` is an operator.
+        let is_from =
+            is_any_keyword(token.text, &["FROM"]) && !is_any_keyword(previous.text, &["DISTINCT"]);
         is_in_from = is_from || is_in_from && !is_any_keyword(token.text, &CLAUSE_KEYWORDS);
         let is_separator = is_any_keyword(token.text, &["JOIN"]) || is_in_from && token.text == ",";
         if (is_from || is_separator)
@@ -59,7 +63,11 @@ pub fn has_name_in_join(sql: &str, name: &str) -> bool {
                 && (!is_qualified || join == Join::Parenthesized)
         })
     };
-    (0..tokens.len())
+    // The `UPDATE` before a trigger's first `ON` is its event, and starts no statement.
+    let header_length = (tokens.iter())
+        .position(|token| is_any_keyword(token.text, &["ON"]))
+        .filter(|_| starts_with_keywords(sql, &["CREATE", "TRIGGER"]));
+    (header_length.unwrap_or(0)..tokens.len())
         .filter(|index| is_any_keyword(tokens[*index].text, &["SELECT", "UPDATE"]))
         .any(has_name)
 }

@@ -4,6 +4,7 @@
 mod column_defaults;
 mod computed_indexes;
 mod extensions;
+mod foreign_keys;
 mod full_text;
 mod join_scopes;
 mod pages;
@@ -26,7 +27,7 @@ pub use view_rowids::{EXPLAIN_SUBCOMMAND, explain_standard_input};
 #[derive(Clone, Copy, Default)]
 pub struct CheckPolicy {
     pub full_text: FullTextPolicy,
-    /// Skips `check_semantics`.
+    /// Skips `check_semantics` and `check_foreign_keys`.
     pub accepts_server_semantics: bool,
 }
 
@@ -60,6 +61,7 @@ fn check_schema(connection: &Connection, policy: CheckPolicy) -> Result<()> {
     check_shadow_names(connection)?;
     if !policy.accepts_server_semantics {
         semantics::check_semantics(connection)?;
+        foreign_keys::check_foreign_keys(connection)?;
     }
     view_rowids::check_view_rowids(connection)
 }

@@ -524,6 +524,17 @@ async fn schema_that_uses_the_rowid_of_a_view_is_refused() {
             None,
         ),
         (
+            "CREATE TRIGGER r AFTER UPDATE ON t BEGIN DELETE FROM t WHERE rowid = old.a; END;
+             CREATE TRIGGER s AFTER UPDATE OF a ON t BEGIN SELECT rowid FROM t; END;
+             CREATE TRIGGER u AFTER INSERT ON t BEGIN
+                 UPDATE t SET a = 1 WHERE rowid = new.a AND a IS DISTINCT FROM 1; END",
+            None,
+        ),
+        (
+            "CREATE TRIGGER r AFTER UPDATE ON t BEGIN SELECT rowid FROM t JOIN v USING (a); END",
+            Some("a trigger of t"),
+        ),
+        (
             "CREATE VIEW numbered AS SELECT rowid, a FROM t;
              CREATE VIEW w AS SELECT rowid FROM numbered;
              CREATE VIEW missing_column AS SELECT centroid FROM t;
@@ -624,12 +635,51 @@ async fn schema_that_needs_an_extension_is_refused_with_its_name() {
         };
         let connection = Connection::open(fixture.get_path(&file)).unwrap();
         connection.execute_batch(schema).unwrap();
-        let import = || fixture.build_store_command("import", &[&tenant, &file]);
+        let mut arguments = vec![tenant.as_str(), &file];
+        arguments.extend(
+            schema
+                .contains("REFERENCES")
+                .then_some("--accept-server-semantics"),
+        );
+        let import = || fixture.build_store_command("import", &arguments);
         replace_name("custom");
         expect_failure(import(), "custom").await;
         // Only the servers define the mathematical functions.
         replace_name(if name == "lower" { "sqrt" } else { name });
         expect_success(import()).await;
+    }
+}
+
+#[tokio::test]
+async fn foreign_key_without_a_unique_parent_key_is_refused() {
+    let fixture = Fixture::new().await;
+    let mismatch = Some("foreign key mismatch");
+    let cases = [
+        ("PARENT", None),
+        ("parent (code)", None),
+        ("absent", Some("the parent table absent does not exist")),
+        ("parent (name)", mismatch),
+        ("parent (absent)", mismatch),
+        ("parent_view (id)", mismatch),
+        ("child", mismatch),
+    ];
+    for (index, (parent, expected_problem)) in cases.into_iter().enumerate() {
+        let (tenant, file) = (format!("tenant-{index}"), format!("{index}.db"));
+        let sql = format!(
+            "PRAGMA foreign_keys = OFF; CREATE TABLE parent (id INTEGER PRIMARY KEY, code UNIQUE, name);
+             CREATE VIEW parent_view AS SELECT id FROM parent;
+             CREATE TABLE child (a references {parent}); INSERT INTO child VALUES (1)"
+        );
+        let connection = Connection::open(fixture.get_path(&file)).unwrap();
+        connection.execute_batch(&sql).unwrap();
+        drop(connection);
+        let mut arguments = vec![tenant.as_str(), &file];
+        if let Some(problem) = expected_problem {
+            let command = fixture.build_store_command("import", &arguments);
+            expect_failure(command, &format!("table child: {problem}")).await;
+            arguments.push("--accept-server-semantics");
+        }
+        expect_success(fixture.build_store_command("import", &arguments)).await;
     }
 }
 
