@@ -22,8 +22,7 @@
   could otherwise miss a duplicate node id or a running server of 0.1.0
   (`object_store/corrupt_listings_hide_conflicting_server.py`). Tests: `registry::tests`. It costs one GET for each
   new record of `2c31e40`, and one per listing for each stray key with a comma.
-- **Open:** a corrupt key that is out of order or no valid path makes `Store::list` return `Rejected`, and that listing is not
-  repeated. A model-run check saw 45 of 232 flips fail a list of tenants with `UNAVAILABLE`; by reading, a server's start fails too.
-  No fix was attempted: the store's permanent refusals have the same error variant. The expected failure is
-  `object_store/one_corrupt_listing_is_not_repeated.py`.
+- **A third gap:** a corrupt key that is out of order or no valid path made `Store::list` return `Rejected`. A model-run check saw
+  45 of 232 flips fail a list of tenants (`object_store/one_corrupt_listing_is_not_repeated.py`).
+- **Its fix:** the store client requests any such listing up to four times. Test: `mock::malformed_listing_is_repeated`.
 - **Limit:** servers of `2c31e40` neither write nor verify the checksum, so the fix is whole only after an upgrade.

@@ -17,10 +17,13 @@
 - **Test:** `mock::repeated_pages_after_an_error_extend_the_timeout_of_a_listing`.
 - **Cost:** a listing that always fails on a late page runs up to three more times.
 
-## Still open: a stalled request for a late page
+## A stalled request for a late page
 
 - **Found by:** a model-run check of the second fix.
-- **Case:** `tests/cases/object_store/stalled_page_times_listing_out.py`, an expected failure.
+- **Case:** `tests/cases/object_store/stalled_page_times_listing_out.py`.
 - **Symptom:** one request for page 230 of 250 is never answered. `restore` fails after 23 s, 13 attempts and 1,437 pages.
 - **Cause, by reading:** only a failure resets the count of pages. Hedges start at the first page, and so make no counted progress.
-- **Not tried:** resuming from the last continuation token. It changes every listing's retries, and there was no time to test that.
+- **Fix, which replaces both earlier ones:** the store client follows continuation tokens itself. Each page is a call with its own
+  timeout, hedges and retries, so nothing starts at the first page again, and the count of pages is gone.
+- **Cost:** each page queues for a permit. An endless listing fails after 2,000 consecutive pages without a key, in place of
+  1,000 pages and 10 s (`mock::endless_listing_fails`).

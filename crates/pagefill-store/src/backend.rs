@@ -5,6 +5,7 @@ use std::sync::Arc;
 use object_store::{
     ObjectStore,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    list::PaginatedListStore,
 };
 
 use crate::{
@@ -15,6 +16,8 @@ pub(crate) struct Backends {
     pub main: Arc<dyn ObjectStore>,
     /// Deletes with DeleteObject instead of DeleteObjects. It shares the connections of `main`.
     pub single_delete: Arc<dyn ObjectStore>,
+    /// `main`, for listings with continuation tokens. `None` for an in-process store.
+    pub paginated: Option<Arc<dyn PaginatedListStore>>,
     /// Creates further clients. `None` for an in-process store.
     builder: Option<AmazonS3Builder>,
     pub clock: Arc<StoreClock>,
@@ -25,6 +28,7 @@ impl Backends {
         Self {
             main: backend.clone(),
             single_delete: backend,
+            paginated: None,
             builder: None,
             clock,
         }
@@ -42,8 +46,10 @@ impl Backends {
     fn connect(builder: AmazonS3Builder, clock: Arc<StoreClock>) -> Result<Self, StoreError> {
         let main = (builder.clone()).with_http_connector(InspectingConnector::new(clock.clone()));
         let single_delete = main.clone().with_disable_bulk_delete(true);
+        let main = Arc::new(main.build().map_err(describe_error)?);
         Ok(Self {
-            main: Arc::new(main.build().map_err(describe_error)?),
+            paginated: Some(main.clone()),
+            main,
             single_delete: Arc::new(single_delete.build().map_err(describe_error)?),
             builder: Some(builder),
             clock,

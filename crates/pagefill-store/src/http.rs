@@ -29,11 +29,6 @@ const WARM_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Any further connection is closed after this, so that a burst leaves the store its descriptors.
 const BURST_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
-tokio::task_local! {
-    /// Called for each truncated page of a listing, which `object_store` does not report if it is empty.
-    pub(crate) static TRUNCATED_PAGE_CALLBACK: Box<dyn Fn() + Send>;
-}
-
 /// Supplies one set of connections, whose replies are inspected, to every client that is built with it.
 #[derive(Debug)]
 pub(crate) struct InspectingConnector {
@@ -132,9 +127,6 @@ impl HttpService for InspectingService {
             check_document(&document, root_element)
                 .inspect_err(|_| *self.proxy_page_etag.lock() = etag)
                 .map_err(report_error)?;
-            if document.contains("<IsTruncated>true") {
-                _ = TRUNCATED_PAGE_CALLBACK.try_with(|record_page| record_page());
-            }
             response = HttpResponse::from_parts(parts, body.into());
         } else {
             self.check_object(&response).map_err(report_error)?;

@@ -1,26 +1,43 @@
 //! Listings, one page at a time.
 
-use std::{cell::Cell, pin::pin, sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use object_store::path::Path;
-use tokio::time::Instant;
+use object_store::{
+    ListResult,
+    list::{PaginatedListOptions, PaginatedListResult},
+    path::Path,
+};
 
 use crate::{
     Priority, Store, StoreError,
     attempt::Attempt,
     error::Failure,
-    http::TRUNCATED_PAGE_CALLBACK,
     request::{Operation, Request},
 };
 
 /// The most keys that S3 returns for one request.
 const PAGE_ENTRY_COUNT: usize = 1000;
-/// Later pages do not count as progress, so a listing that never ends times out.
-const MAX_TRUNCATED_PAGE_COUNT: u32 = 1000;
+/// A listing fails after this many consecutive replies without a new key, so that it always ends. For
+/// a range of delete markers, a versioned bucket returns one such reply for every 1,000.
+const MAX_EMPTY_REPLY_COUNT: u32 = 2000;
+/// A malformed listing is requested up to this many times, as it may have been corrupted in transit.
+const MAX_LISTING_COUNT: u32 = 4;
+
+enum ListingError {
+    /// A key is out of order, or is not a valid path.
+    Malformed(String),
+    Store(StoreError),
+}
+
+impl From<StoreError> for ListingError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListEntry {
@@ -93,73 +110,165 @@ impl Store {
         prefix: &str,
         priority: Priority,
     ) -> Result<Vec<String>, StoreError> {
-        let read_directories = |attempt: Attempt| async move {
-            let backend = attempt.start_request("list");
-            let listing = backend
-                .list_with_delimiter(Some(attempt.get_path()))
-                .await?;
-            let names = listing.common_prefixes.iter().filter_map(Path::filename);
+        let read_directories = || async move {
+            let mut directories = BTreeSet::new();
+            let add_reply = |reply: ListResult| {
+                directories.extend(reply.common_prefixes);
+                Ok(Some(directories.len()))
+            };
+            let options = PaginatedListOptions {
+                delimiter: Some("/".into()),
+                ..Default::default()
+            };
+            (self.read_replies(prefix, options, priority, add_reply)).await?;
+            let names = directories.iter().filter_map(Path::filename);
             Ok(names.map(str::to_owned).collect())
         };
-        Request::new(&self.client, Operation::List, prefix, 0, priority)?
-            .execute(move |attempt| {
-                track_page_progress(attempt.request.clone(), read_directories(attempt))
-            })
-            .await
+        retry_malformed_listing(prefix, read_directories).await
     }
 
+    /// Returns whether an object has the key `key` with a final slash. A listing omits that slash.
+    pub async fn has_directory_marker(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<bool, StoreError> {
+        let entries = self.list_page(key, None, priority).await?;
+        Ok(entries.first().is_some_and(|entry| entry.key == key))
+    }
+
+    /// Returns fewer than `PAGE_ENTRY_COUNT` entries only at the end of the listing.
     pub(crate) async fn list_page(
         &self,
         prefix: &str,
         start_after: Option<&str>,
         priority: Priority,
     ) -> Result<Vec<ListEntry>, StoreError> {
-        let offset = (start_after.map(|key| self.client.parse_path(key))).transpose()?;
-        let prefix_length = self.client.key_prefix.len();
-        Request::new(&self.client, Operation::List, prefix, 0, priority)?
-            .execute(move |attempt| {
-                track_page_progress(
-                    attempt.request.clone(),
-                    read_page(attempt, offset.clone(), prefix_length),
-                )
-            })
-            .await
+        let read_entries = || async move {
+            let mut offset = (start_after.map(|key| self.client.parse_path(key))).transpose()?;
+            let options = PaginatedListOptions {
+                offset: offset.as_ref().map(Path::to_string),
+                ..Default::default()
+            };
+            let mut entries = Vec::new();
+            let add_reply = |reply: ListResult| {
+                let prefix_length = self.client.key_prefix.len();
+                append_entries(&mut entries, reply, &mut offset, prefix_length)?;
+                Ok(Some(entries.len()).filter(|count| *count < PAGE_ENTRY_COUNT))
+            };
+            (self.read_replies(prefix, options, priority, add_reply)).await?;
+            entries.truncate(PAGE_ENTRY_COUNT);
+            Ok(entries)
+        };
+        retry_malformed_listing(prefix, read_entries).await
+    }
+
+    /// Follows a listing's continuation tokens. Each reply has its own timeout, hedges and retries.
+    ///
+    /// `add_reply` returns the total number of keys that it has, or `None` to end the listing.
+    async fn read_replies(
+        &self,
+        prefix: &str,
+        mut options: PaginatedListOptions,
+        priority: Priority,
+        mut add_reply: impl FnMut(ListResult) -> Result<Option<usize>, ListingError>,
+    ) -> Result<(), ListingError> {
+        let (mut key_count, mut empty_reply_count) = (0, 0);
+        while empty_reply_count < MAX_EMPTY_REPLY_COUNT {
+            let request_options = options.clone();
+            let send = move |attempt| {
+                let reply = read_reply(attempt, request_options.clone());
+                async move {
+                    match reply.await {
+                        Err(error @ object_store::Error::InvalidPath { .. }) => {
+                            Ok(Err(ListingError::Malformed(error.to_string())))
+                        }
+                        reply => reply.map(Ok).map_err(Failure::from),
+                    }
+                }
+            };
+            let request = Request::new(&self.client, Operation::List, prefix, 0, priority)?;
+            let reply = request.execute(send).await??;
+            let Some((count, token)) = add_reply(reply.result)?.zip(reply.page_token) else {
+                return Ok(());
+            };
+            empty_reply_count = (empty_reply_count + 1) * u32::from(count == key_count);
+            (key_count, options.page_token) = (count, Some(token));
+        }
+        let cause = format!("{MAX_EMPTY_REPLY_COUNT} consecutive truncated pages have no key");
+        Err(reject_listing(prefix, &cause).into())
     }
 }
 
-/// Counts each page of `listing` that no other attempt has reached as progress of `request`. For a
-/// range of delete markers, a versioned bucket returns many pages with few keys or none.
-fn track_page_progress<F: Future>(
-    request: Arc<Request>,
-    listing: F,
-) -> impl Future<Output = F::Output> {
-    let page_count = Cell::new(0);
-    let record_page = move || {
-        page_count.set(MAX_TRUNCATED_PAGE_COUNT.min(page_count.get() + 1));
-        let mut longest_listing = request.longest_listing.lock();
-        if longest_listing.is_none_or(|(longest, _)| longest < page_count.get()) {
-            *longest_listing = Some((page_count.get(), Instant::now()));
-            *request.progressed_at.lock() = Instant::now();
-        }
-    };
-    TRUNCATED_PAGE_CALLBACK.scope(Box::new(record_page), listing)
+fn reject_listing(prefix: &str, cause: &str) -> StoreError {
+    StoreError::Rejected {
+        key: prefix.to_owned(),
+        cause: Operation::List.describe_failure(cause),
+    }
 }
 
-async fn read_page(
+async fn retry_malformed_listing<T, F: Future<Output = Result<T, ListingError>>>(
+    prefix: &str,
+    read_listing: impl Fn() -> F,
+) -> Result<T, StoreError> {
+    let mut listing_count = 1;
+    loop {
+        match read_listing().await {
+            Ok(listing) => return Ok(listing),
+            Err(ListingError::Store(error)) => return Err(error),
+            Err(ListingError::Malformed(cause)) if listing_count == MAX_LISTING_COUNT => {
+                return Err(reject_listing(prefix, &cause));
+            }
+            Err(ListingError::Malformed(cause)) => {
+                tracing::warn!(prefix, cause, "repeating a malformed listing");
+                listing_count += 1;
+            }
+        }
+    }
+}
+
+/// Sends one ListObjectsV2 request.
+async fn read_reply(
     attempt: Attempt,
-    mut offset: Option<Path>,
-    prefix_length: usize,
-) -> Result<Vec<ListEntry>, Failure> {
-    let (backend, prefix) = (attempt.start_request("list"), Some(attempt.get_path()));
-    let listing = match &offset {
-        Some(offset) => backend.list_with_offset(prefix, offset),
-        None => backend.list(prefix),
+    options: PaginatedListOptions,
+) -> object_store::Result<PaginatedListResult> {
+    let (backend, path) = (attempt.start_request("list"), attempt.get_path());
+    if let Some(paginated) = &attempt.request.client.backends.paginated {
+        let prefix = (!path.as_ref().is_empty()).then(|| format!("{path}/"));
+        return paginated.list_paginated(prefix.as_deref(), options).await;
+    }
+    // An in-process store has no continuation tokens and no directory markers, so one reply suffices.
+    let result = if options.delimiter.is_some() {
+        backend.list_with_delimiter(Some(path)).await?
+    } else {
+        let mut listing = match options.offset {
+            Some(offset) => backend.list_with_offset(Some(path), &Path::parse(offset)?),
+            None => backend.list(Some(path)),
+        };
+        let mut objects = Vec::new();
+        while objects.len() < PAGE_ENTRY_COUNT
+            && let Some(metadata) = attempt.await_progress(listing.try_next()).await?
+        {
+            objects.push(metadata);
+        }
+        ListResult {
+            objects,
+            common_prefixes: Vec::new(),
+            extensions: Default::default(),
+        }
     };
-    let mut listing = pin!(listing);
-    let mut entries = Vec::new();
-    while entries.len() < PAGE_ENTRY_COUNT
-        && let Some(metadata) = attempt.await_progress(listing.try_next()).await?
-    {
+    let page_token = None;
+    Ok(PaginatedListResult { result, page_token })
+}
+
+/// Appends the objects of `reply`, which must sort after `offset`, and advances `offset`.
+fn append_entries(
+    entries: &mut Vec<ListEntry>,
+    reply: ListResult,
+    offset: &mut Option<Path>,
+    prefix_length: usize,
+) -> Result<(), ListingError> {
+    for metadata in reply.objects {
         let location = metadata.location;
         // The next page would skip or repeat keys.
         if let Some(previous) = offset.as_ref().filter(|previous| **previous >= location) {
@@ -167,8 +276,8 @@ async fn read_page(
             if metadata.size == 0 && format!("{location}/").as_str() > previous.as_ref() {
                 continue;
             }
-            return Err(Failure::Permanent(format!(
-                "ListObjectsV2 returned {location} after {previous}; \
+            return Err(ListingError::Malformed(format!(
+                "the store returned {location} after {previous}; \
                  pagefill requires ascending keys and the start-after parameter"
             )));
         }
@@ -178,7 +287,7 @@ async fn read_page(
             size: metadata.size,
             modified: metadata.last_modified.into(),
         });
-        offset = Some(location);
+        *offset = Some(location);
     }
-    Ok(entries)
+    Ok(())
 }

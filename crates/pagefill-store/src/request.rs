@@ -65,7 +65,7 @@ impl Operation {
     }
 
     /// Prefixes `cause` with the name of the operation in the S3 API.
-    fn describe_failure(self, cause: &str) -> String {
+    pub fn describe_failure(self, cause: &str) -> String {
         let name = match self {
             Self::Get => "GetObject",
             Self::List => "ListObjectsV2",
@@ -105,8 +105,6 @@ pub(crate) struct Request {
     pub progressed_at: Mutex<Instant>,
     /// The most bytes of the body that any one attempt has received, and when it had them.
     pub longest_body: Mutex<Option<(u64, Instant)>>,
-    /// The most truncated pages of a listing that any one attempt has received, and when it had them.
-    pub longest_listing: Mutex<Option<(u32, Instant)>>,
     pub is_finished: AtomicBool,
     pub large_reply_started: Notify,
 }
@@ -136,7 +134,6 @@ impl Request {
             created_at: Instant::now(),
             progressed_at: Mutex::new(Instant::now()),
             longest_body: Mutex::default(),
-            longest_listing: Mutex::default(),
             is_finished: AtomicBool::new(false),
             large_reply_started: Notify::new(),
         }))
@@ -329,9 +326,6 @@ impl Request {
             {
                 deadline = deadline.max(time + self.get_timeout());
             }
-            if let Some((_, time)) = *self.longest_listing.lock() {
-                deadline = deadline.max(time + self.get_timeout());
-            }
             if reply.is_none() && now < next_attempt_at.min(deadline) {
                 continue;
             }
@@ -390,12 +384,6 @@ impl Request {
                     }
                     self.record_failure(&failure, &permit);
                     failure_count += 1;
-                    // The retry of a listing starts at its first page.
-                    if failure_count <= MAXIMUM_SLOW_FAILURE_COUNT
-                        && let Some((page_count, _)) = &mut *self.longest_listing.lock()
-                    {
-                        *page_count = 0;
-                    }
                     last_cause = Some(failure.to_string());
                     if attempts.is_empty() {
                         next_attempt_at = now + backoff.next_delay();

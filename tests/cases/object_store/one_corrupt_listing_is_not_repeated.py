@@ -12,12 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from harness import STORE_URL, BugFound, Case, RequestError, Resources, run_case, send_request
 
-CASES = [
-    Case(
-        bug=241,
-        expected_failure=r"flips failed the list: \{('(ascending keys|invalid path|invalid list)': \d+(, )?)+\}$",
-    )
-]
+CASES = [Case(bug=241)]
 
 RESOURCES = Resources(cores=1)
 

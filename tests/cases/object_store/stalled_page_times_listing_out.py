@@ -1,4 +1,4 @@
-"""One stalled request in a listing of many empty pages still times it out.
+"""One stalled request in a listing of many empty pages must not time it out.
 
 A proxy returns EMPTY_PAGE_COUNT empty truncated pages before each listing, as a versioned bucket does
 for delete markers. It never answers one request for a late page. `--control` answers it.
@@ -12,14 +12,7 @@ from urllib.parse import parse_qsl, urlencode, urlsplit
 
 from harness import BugFound, Case, run_case
 
-CASES = [
-    Case(
-        bug=252,
-        expected_failure=r"after one stalled request, got .*ListObjectsV2: no reply",
-        intermittent="a slower listing starts fewer duplicate attempts, and can then succeed",
-    )
-]
-
+CASES = [Case(bug=252)]
 
 EMPTY_PAGE_COUNT, FAILED_PAGE_INDEX, PAGE_LATENCY = 250, 230, 0.05
 

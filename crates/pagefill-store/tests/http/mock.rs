@@ -76,20 +76,44 @@ async fn rejection_names_the_operation_and_omits_the_body() {
     );
 }
 
-#[tokio::test]
-async fn truncated_or_unordered_listing_is_not_returned() {
-    let format_listing = |is_truncated: bool, keys: &[&str]| {
-        let format_entry = |key| {
-            format!(
-                "<Contents><Key>{key}</Key><Size>1</Size>\
-                 <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
-            )
-        };
-        let entries = String::from_iter(keys.iter().map(format_entry));
+fn format_listing(is_truncated: bool, keys: &[&str]) -> String {
+    let format_entry = |key| {
         format!(
-            "<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{entries}</ListBucketResult>"
+            "<Contents><Key>{key}</Key><Size>1</Size>\
+             <LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
         )
     };
+    let entries = String::from_iter(keys.iter().map(format_entry));
+    format!(
+        "<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{entries}</ListBucketResult>"
+    )
+}
+
+#[tokio::test]
+async fn malformed_listing_is_repeated() {
+    for corrupt_key in ["a/3", "a//"] {
+        let (store, _) = start_mock(&[
+            (200, &format_listing(false, &[corrupt_key, "a/2"])),
+            (200, &format_listing(false, &["a/1", "a/2"])),
+        ])
+        .await;
+        let entries = store.list("a", Priority::Maintenance).await.unwrap();
+        let keys = Vec::from_iter(entries.iter().map(|entry| &entry.key));
+        assert_eq!(keys, ["a/1", "a/2"]);
+    }
+}
+
+#[tokio::test]
+async fn endless_listing_fails() {
+    const REPLY: &str = "<ListBucketResult><IsTruncated>true</IsTruncated>\
+        <NextContinuationToken>1</NextContinuationToken></ListBucketResult>";
+    let (store, _) = start_mock(&[(200, REPLY)]).await;
+    let error = store.list("a", Priority::Maintenance).await.unwrap_err();
+    assert!(error.to_string().contains("pages have no key"), "{error}");
+}
+
+#[tokio::test]
+async fn truncated_or_unordered_listing_is_not_returned() {
     let (store, _) = start_mock(&[
         (200, &format_listing(true, &["a/1"])),
         (200, &format_listing(false, &["a/2", "a/1"])),
