@@ -8,7 +8,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.cluster import SMALL_SERVER_FLAGS
 from support.store import send_object_request
 
-CASES = [Case(bug=474, expected_failure="the listing is corrupt")]
+CASES = [Case(bug=474)]
 
 
 def check_start(cluster: Cluster, is_control: bool) -> str:

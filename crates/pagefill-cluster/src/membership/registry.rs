@@ -101,8 +101,28 @@ impl Registry {
         reads.try_filter_map(future::ok).try_collect().await
     }
 
+    /// Returns `keys` without those that a listing shows for directory markers.
+    async fn remove_directory_markers(&self, keys: Vec<String>) -> Result<Vec<String>, StoreError> {
+        let check_key = |key: String| async move {
+            match self
+                .store
+                .has_directory_marker(&key, Priority::Commit)
+                .await
+            {
+                Ok(true) => Ok(None),
+                Err(error @ StoreError::Unavailable { .. }) => Err(error),
+                Ok(false) | Err(_) => Ok(Some(key)),
+            }
+        };
+        let checks = stream::iter(keys)
+            .map(check_key)
+            .buffered(KEY_READ_CONCURRENCY);
+        checks.try_filter_map(future::ok).try_collect().await
+    }
+
     /// A listed key counts if it is the exact encoding of its record with the checksum, was verified
-    /// earlier, or names an object. Any other is corrupt, and stands for a record that is missing.
+    /// earlier, or names an object. Any other, unless it is a directory marker, is corrupt, and stands
+    /// for a record that is missing.
     async fn list_records_once(&self, prefix: &str) -> Result<(Listing, Completeness), StoreError> {
         let mut known_records: BTreeMap<_, _> = (self.membership.lock().get_listing().iter())
             .filter(|(key, _)| key.starts_with(prefix))
@@ -119,6 +139,7 @@ impl Registry {
         let stored_keys = self.find_stored_keys(suspect_keys.clone()).await?;
         suspect_keys.retain(|key| !stored_keys.contains(key));
         keys.extend(stored_keys);
+        let suspect_keys = self.remove_directory_markers(suspect_keys).await?;
         let mut completeness = Ok(());
         if !suspect_keys.is_empty() {
             tracing::warn!(keys = ?suspect_keys, "the listing of servers has keys that name no object");

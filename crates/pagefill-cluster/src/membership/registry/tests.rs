@@ -66,6 +66,10 @@ impl ObjectStore for CorruptingStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        // The search for a directory marker is not a listing of records.
+        if prefix.is_some_and(|prefix| prefix.as_ref().contains(',')) {
+            return self.objects.list(prefix);
+        }
         *self.listing_count.lock() += 1;
         let replacement = self.replacements.lock().pop();
         let replace_key = move |mut metadata: ObjectMeta| {
