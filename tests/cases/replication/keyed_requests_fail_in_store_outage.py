@@ -11,7 +11,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, create_tenant
 from support.http import build_pipeline, send_http
 
-CASES = [Case(bug=399, expected_failure="expected keyed requests to succeed")]
+CASES = [Case(bug=399)]
 RESOURCES = Resources(seconds=70)
 WRITE, READ = "INSERT INTO t (value) VALUES ('paid')", "SELECT count(*) FROM t"
 

@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use pagefill_format::{
-    IdempotencyRecord, KeyId, KeyLookup, KeyOutcome, MAX_KEY_TIME_LEAD_MS, RequestId, TenantName,
-    Txid,
+    Durability, IdempotencyRecord, KeyId, KeyLookup, KeyOutcome, MAX_KEY_TIME_LEAD_MS, RequestId,
+    TenantName, Txid,
 };
 use pagefill_protocol::keys::{CopyKind, Decision, KeyTable, Submission};
 use pagefill_runtime::SingleFlight;
@@ -45,6 +45,7 @@ pub(super) const MAX_RECORDED_RESPONSE_BYTES: usize = 16 << 10;
 const ABANDONED_COPY_TIMEOUT: Duration = Duration::from_millis(250);
 /// No event announces that an entry without a transaction is durable.
 const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// An owner's part of the idempotency keys.
 #[derive(Default)]
@@ -53,6 +54,14 @@ pub(crate) struct Keys {
     lock_released: Notify,
     archive_loads: SingleFlight<(), Result<(), StorageError>>,
     searches: SingleFlight<(), Result<bool, StorageError>>,
+}
+
+impl Keys {
+    async fn load_archives(&self, replica: &Replica) -> Result<(), StorageError> {
+        let log = replica.log.clone();
+        let load = || async move { log.load_key_archives().await };
+        (self.archive_loads.join_call((), load).await).unwrap_or(Ok(()))
+    }
 }
 
 /// The right of one copy to run, or to decide its key's outcome.
@@ -220,6 +229,33 @@ fn report_failure(kind: ErrorKind, message: impl ToString) -> GateError {
 }
 
 impl Owner {
+    /// Loads the key archives of a `replicated` tenant after `start_delay`, so that a request with a
+    /// new key needs no store in an outage. Any other tenant loads them for its first such request.
+    pub async fn preload_key_archives(
+        self: Arc<Self>,
+        replica: Arc<Replica>,
+        start_delay: Duration,
+    ) {
+        sleep(start_delay).await;
+        let mut stored = self.stored.subscribe();
+        loop {
+            let is_due = {
+                let head = replica.log.lock_head();
+                if head.keys.get_gap_end().is_none() {
+                    return;
+                }
+                head.state.durability == Durability::Replicated
+                    && head.keys.needs_archives(&head.state)
+            };
+            if !is_due {
+                _ = stored.changed().await;
+            } else if let Err(error) = self.get_sessions().keys.load_archives(&replica).await {
+                tracing::debug!(tenant = %replica.tenant, %error, "cannot load the key archives");
+                sleep(ARCHIVE_RETRY_DELAY).await;
+            }
+        }
+    }
+
     /// Returns the table without its expired entries. The caller has locked `head` first, so that the
     /// writer, which needs the table for each commit, does not wait for that lock too.
     fn lock_key_table(&self, head: &LogHead) -> MutexGuard<'_, KeyTable> {
@@ -458,11 +494,7 @@ impl Executor {
                     decode_outcome(response).await?
                 }
                 Decision::Logged(KeyLookup::NeedsArchives) => {
-                    let log = replica.log.clone();
-                    let load = || async move { log.load_key_archives().await };
-                    (keys.archive_loads.join_call((), load).await)
-                        .transpose()
-                        .map_err(report_store_error)?;
+                    (keys.load_archives(replica).await).map_err(report_store_error)?;
                     continue;
                 }
                 Decision::Logged(KeyLookup::Obsolete) => {

@@ -207,6 +207,8 @@ impl TenantTasks for Node {
         owner.spawn((self.group_changes.clone()).run_group_changes(owner.clone(), replica.clone()));
         owner.spawn((self.standby_updates.clone()).run_updates(owner.clone(), replica.clone()));
         owner.spawn(owner.clone().run_lock_holder_checks(self.peers.clone()));
+        let start_delay = self.peers.registry.draw_spread_delay();
+        owner.spawn((owner.clone()).preload_key_archives(replica.clone(), start_delay));
         let (fills, compactions, collector) = (
             self.fills.clone(),
             self.compactions.clone(),

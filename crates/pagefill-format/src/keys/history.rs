@@ -352,6 +352,11 @@ impl KeyHistory {
         self.gap.map(|(position, _)| position)
     }
 
+    /// Returns whether only the archives can show that an opaque key is new.
+    pub fn needs_archives(&self, state: &LogState) -> bool {
+        self.gap.is_some() && (state.has_evicted_records() || state.has_predecessor())
+    }
+
     /// Adopts the keys of a listing of the archives that began after `get_gap_end` returned `gap_end`.
     pub fn adopt_archives(&mut self, gap_end: Position, keys: KeyQueue) {
         if (self.gap.take_if(|(position, _)| *position == gap_end)).is_some() {
