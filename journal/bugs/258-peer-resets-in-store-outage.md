@@ -24,9 +24,16 @@
   230 to 295 ms if a refusal restarts it. With immediate replies the difference is at most 10 ms.
 - **Cost:** a refusing owner receives each waiting request again every 500 ms.
 
+## A store that denies requests (fixed)
+
+- **Case:** the first one, with `--denied`.
+- **Symptom:** 7 or 8 requests failed during 1 s of resets, some writes with `OUTCOME_UNKNOWN`.
+- **Cause:** if the store answers with 403, the fallback fails at once, and its error ended the wait for the owner.
+- **Fix:** after a fallback's `UNAVAILABLE`, the router keeps pinging and calling a replicated group's owner until 5 s after the round began.
+  That left three failed reads: the owner reported its failed probe of the log at once. It now holds that error for 5 s, in which its peers can confirm the read.
+- **Cost:** if that owner is dead and no other server can take over, the error takes 5 s where it came sooner.
+
 ## What remains
 
-- If the store answers with 403, the fallback fails at once. That check saw 7 or 8 requests fail during 1 s of resets.
-  In 5 of 12 runs a write got `OUTCOME_UNKNOWN`; by reading, a reset met it in flight and its retry failed like the others. The
-  expected failure accepts that code, and checks the row count against each write's result.
+- While the store denies requests, resets that last over 5 s still fail the requests that have waited that long.
 - As a symmetric partition ends in a store outage, a server can wrongly log that others reach the store.

@@ -13,14 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import FIRST_GROUP_ID, BugFound, Case, RequestError, Resources, run_case, wait_until
 
-CASES = [
-    Case(bug=258),
-    Case(
-        bug=258,
-        flags="--denied",
-        expected_failure=r"slowest request [0-5]\.\d s, errors \{('(SELECT UNAVAILABLE|INSERT UNAVAILABLE|INSERT OUTCOME_UNKNOWN)': 1?\d(, )?)+\}",
-    ),
-]
+CASES = [Case(bug=258), Case(bug=258, flags="--denied")]
 
 RESOURCES = Resources(seconds=50)
 

@@ -8,8 +8,9 @@ use std::{
 use pagefill_runtime::{Flight, NextFlight};
 use pagefill_storage::StorageError;
 use pagefill_store::Priority;
+use tokio::time::{Instant, sleep_until};
 
-use crate::replication::replica::Replica;
+use crate::{replication::replica::Replica, routing::candidates::OWNER_RETURN_TIMEOUT};
 
 /// The least time between the starts of two probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(8);
@@ -26,6 +27,24 @@ impl Replica {
     /// Starts a probe, after which the replica holds every commit that was durable when the call began.
     pub fn probe_log(self: &Arc<Self>) -> Flight<(), StorageError> {
         self.probes.join_next(|| self.clone().run_probe())
+    }
+
+    /// Like `probe_log`, for reads that wait for a confirmation. The peers of a replicated group's owner
+    /// can confirm them too, so it reports a store error only after `OWNER_RETURN_TIMEOUT`.
+    pub fn probe_for_confirmation(
+        self: &Arc<Self>,
+    ) -> impl Future<Output = Result<(), StorageError>> + use<> {
+        let (replica, probe, started_at) = (self.clone(), self.probe_log(), Instant::now());
+        async move {
+            let result = probe.await;
+            if matches!(result, Err(StorageError::Store(_)))
+                && replica.get_owner().is_some()
+                && (replica.get_route().ownership).is_some_and(|group| group.is_replicated)
+            {
+                sleep_until(started_at + OWNER_RETURN_TIMEOUT).await;
+            }
+            result
+        }
     }
 
     /// Returns once the newest probe, if there is one, has ended.

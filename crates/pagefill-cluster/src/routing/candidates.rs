@@ -8,10 +8,10 @@ use futures::{
     stream::FuturesUnordered,
 };
 use pagefill_format::{NodeIdentity, Ownership, TenantName};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    error::RequestError,
+    error::{ErrorKind, RequestError},
     message::{Reply, Request, TenantRequest, route::Route},
     peers::failure_detector::FAILURE_TIMEOUT,
     placement::rank_members,
@@ -25,6 +25,9 @@ const FALLBACK_SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// While a fallback candidate has a request, its router pings a replicated group's owner this often.
 const OWNER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A request returns to a replicated group's owner for this long, even if a fallback candidate has failed.
+/// A store that denies requests fails the fallback at once.
+pub(crate) const OWNER_RETURN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Logs, at debug level, a request that was also sent to a server after its first candidate.
 pub(crate) fn log_rerouted_request(
@@ -134,7 +137,8 @@ impl Router {
 
     /// Sends `request` to the first candidate, and to the next whenever the latest fails, refuses or
     /// becomes unresponsive. Earlier calls stay open, and the first useful reply wins. An error ends the
-    /// search, but a later candidate's yields to the reply of a first one that was only slow.
+    /// search, but a later candidate's yields to the reply of a first one that was only slow,
+    /// or of a replicated group's owner that returns within `OWNER_RETURN_TIMEOUT`.
     async fn try_candidates(
         &self,
         mut candidates: impl Iterator<Item = NodeIdentity>,
@@ -225,12 +229,28 @@ impl Router {
             }
             first.take_if(|first| finished.as_ref().is_some_and(|(_, peer, _)| peer == first));
             match finished {
-                Some((Ok(Reply::Failed(error)), ..)) => {
-                    let Some(first) = first else {
-                        return Err(error);
-                    };
-                    let reply = Box::pin(self.wait_for_slow_candidate(&first, calls)).await;
-                    return reply.map(Some).ok_or(error);
+                Some((Ok(Reply::Failed(error)), peer, _)) => {
+                    let owner = replicated_owner
+                        .filter(|owner| **owner != peer && error.kind == ErrorKind::Unavailable);
+                    let deadline = started_at + OWNER_RETURN_TIMEOUT;
+                    loop {
+                        if let Some(first) = &first
+                            && let Some(reply) =
+                                Box::pin(self.wait_for_slow_candidate(first, &mut calls)).await
+                        {
+                            return Ok(Some(reply));
+                        }
+                        if owner.is_none() || Instant::now() >= deadline {
+                            return Err(error);
+                        }
+                        let owner_return = timeout_at(deadline, self.wait_for_owner_return(owner));
+                        let Ok(owner) = Box::pin(owner_return).await else {
+                            return Err(error);
+                        };
+                        calls.clear();
+                        calls.push(start_call(owner.clone()));
+                        first = Some(owner);
+                    }
                 }
                 Some((Ok(Reply::Refused) | Err(_), peer, _)) => {
                     drop(latest.take_if(|latest| *latest == peer))

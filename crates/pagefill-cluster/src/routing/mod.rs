@@ -1,7 +1,7 @@
 //! Takes a request to a server that can answer it.
 
 mod attempts;
-mod candidates;
+pub(crate) mod candidates;
 pub(crate) mod client_routes;
 mod crash_limit;
 mod false_suspicions;

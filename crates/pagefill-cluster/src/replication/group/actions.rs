@@ -315,7 +315,7 @@ impl GroupDriver {
             Action::Probe { round } => {
                 metrics::counter!("pagefill_reads_without_lease_total")
                     .increment(u64::from(round > 0));
-                let probe = replica.probe_log();
+                let probe = replica.probe_for_confirmation();
                 replica.spawn(async move {
                     match probe.await {
                         Ok(()) => driver.handle_event(Event::Probed { round }),
