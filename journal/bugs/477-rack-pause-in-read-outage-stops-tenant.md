@@ -7,3 +7,4 @@
 - **Cause:** since `b2bb88ee`, a takeover after a rack's loss [skipped its test of the store](../takeover-round-trips.md) if any write had just succeeded. A seal needs reads too. A server that had been silent for seconds also counted toward a new loss of its rack.
 - **Fix:** the successor must have its majority lease, which takes a GET in the last 400 ms, and both servers must have become silent within that time.
 - **Cost:** a successor whose majority lease has lapsed tests the store first.
+- **Expected failure,** for a rack that stalls as an outage of writes begins: `expected_failure_of_bug_477_rack_stall_at_the_start_of_an_outage_stops_writes`.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pagefill_cluster::Node;
+use pagefill_cluster::{Node, Operation};
 use pagefill_format::{Durability, TenantName};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
@@ -137,6 +137,38 @@ async fn unresponsive_rack_is_replaced_sooner_than_an_unresponsive_server() {
     let router = fixture.silence_racks(&[&fixture.owner]);
     let duration = fixture.time_statement(router, INSERT).await;
     assert!(duration < Duration::from_millis(45), "{duration:?}");
+}
+
+/// Stalls the rack of a replicated tenant's owner for 600 ms, `delay` after the start of a store
+/// outage. Returns whether a write that is sent during the stall succeeds within 5 s.
+async fn is_writable_after_rack_stall_in_outage(delay: Duration) -> bool {
+    let fixture = Fixture::start().await;
+    let (standby, tenant) = (&fixture.nodes[&fixture.standby], &fixture.tenant);
+    let operation = Operation::SetDurability(Durability::Replicated);
+    (standby.tenants.run_operation(tenant, operation).await).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    // The creation of a tenant gives the successor a recent write.
+    let other_tenant = "other".parse().unwrap();
+    standby.tenants.create_tenant(&other_tenant).await.unwrap();
+    for store in fixture.network.stores.lock().values() {
+        store.config_mut(|config| config.wait_put_per_call = Duration::from_secs(3600));
+    }
+    sleep(delay).await;
+    for id in (fixture.nodes.keys()).filter(|id| id[..1] == fixture.owner[..1]) {
+        fixture.stall_server(id, 600 * MILLISECOND);
+    }
+    let write = timeout(Duration::from_secs(5), execute_sql(standby, tenant, INSERT));
+    matches!(write.await, Ok(Ok(_)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_477_rack_stall_at_the_start_of_an_outage_stops_writes() {
+    assert!(is_writable_after_rack_stall_in_outage(Duration::from_secs(3)).await);
+    let is_writable = is_writable_after_rack_stall_in_outage(Duration::ZERO).await;
+    assert!(
+        !is_writable,
+        "bug 477 is fixed; require the write to succeed"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -277,33 +309,43 @@ async fn late_vote_of_the_witness_does_not_make_a_read_wait_for_a_takeover() {
     assert!(duration < 50 * MILLISECOND, "{duration:?}");
 }
 
+/// Cuts a server outside a replicated group off while it has a request, and restores its link to the
+/// witness `head_start` before the others. Returns whether the group and its epoch are unchanged.
+async fn is_group_unchanged_after_partition(head_start: Duration) -> bool {
+    let cluster = Cluster::start(4, Durability::Replicated).await;
+    let group = cluster.get_group(0).await;
+    let router = (0..4).find(|index| !group.contains(index)).unwrap();
+    cluster.insert_rows(router, 1).await;
+    let epoch = cluster.get_status(group[0]).await.epoch;
+    let links = group.map(|member| {
+        [member, router]
+            .map(|index| cluster.processes[index].address.clone())
+            .into()
+    });
+    cluster.network.cut_links.lock().extend(links.clone());
+    cluster.count_rows(router).await.unwrap_err();
+    sleep(Duration::from_secs(10)).await;
+    cluster.network.cut_links.lock().remove(&links[2]);
+    sleep(head_start).await;
+    cluster.network.cut_links.lock().clear();
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(cluster.count_rows(router).await.unwrap(), 1);
+    cluster.get_group(router).await == group && cluster.get_status(group[0]).await.epoch == epoch
+}
+
 #[tokio::test(start_paused = true)]
 async fn server_that_was_cut_off_leaves_a_replicated_group_alone_when_the_partition_ends() {
-    // The link to the witness returns first.
     for head_start in [Duration::ZERO, Duration::from_secs(2)] {
-        let cluster = Cluster::start(4, Durability::Replicated).await;
-        let group = cluster.get_group(0).await;
-        let router = (0..4).find(|index| !group.contains(index)).unwrap();
-        cluster.insert_rows(router, 1).await;
-        let epoch = cluster.get_status(group[0]).await.epoch;
-        let links = group.map(|member| {
-            [member, router]
-                .map(|index| cluster.processes[index].address.clone())
-                .into()
-        });
-        cluster.network.cut_links.lock().extend(links.clone());
-        cluster.count_rows(router).await.unwrap_err();
-        sleep(Duration::from_secs(10)).await;
-        cluster.network.cut_links.lock().remove(&links[2]);
-        sleep(head_start).await;
-        cluster.network.cut_links.lock().clear();
-        sleep(Duration::from_secs(20)).await;
-        assert_eq!(cluster.count_rows(router).await.unwrap(), 1);
-        assert_eq!(cluster.get_group(router).await, group, "{head_start:?}");
-        assert_eq!(
-            cluster.get_status(group[0]).await.epoch,
-            epoch,
-            "{head_start:?}"
-        );
+        let is_unchanged = is_group_unchanged_after_partition(head_start).await;
+        assert!(is_unchanged, "{head_start:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_428_server_that_reaches_only_the_witness_deposes_the_owner() {
+    let is_unchanged = is_group_unchanged_after_partition(Duration::from_secs(8)).await;
+    assert!(
+        !is_unchanged,
+        "bug 428 is fixed; require an unchanged group"
+    );
 }

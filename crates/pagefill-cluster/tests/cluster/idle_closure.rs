@@ -63,6 +63,23 @@ async fn reopening_write_finds_the_end_of_the_log_while_it_reads_the_manifest() 
     }
 }
 
+/// A restarted server has no route of the closed tenant. Three round trips are expected.
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_401_reopening_write_takes_four_round_trips_after_a_restart() {
+    const STORE_DELAY: Duration = Duration::from_millis(100);
+    let mut cluster = Cluster::start(1, Durability::Bucket).await;
+    sleep(CLOSURE_TIME).await;
+    assert!(is_closed(&cluster, 0).await);
+    cluster.crash_servers(&[0]);
+    sleep(CLOSURE_TIME).await;
+    cluster.start_server(0, None).await;
+    cluster.set_store_delay(0, STORE_DELAY);
+    let started_at = Instant::now();
+    cluster.insert_rows(0, 1).await;
+    let round_trip_count = started_at.elapsed().as_millis() / STORE_DELAY.as_millis();
+    assert_eq!(round_trip_count, 4, "bug 401 has changed; require 3");
+}
+
 #[tokio::test(start_paused = true)]
 async fn reopening_write_does_not_seal_the_slot_of_a_lost_record() {
     let cluster = Cluster::start(3, Durability::Bucket).await;
