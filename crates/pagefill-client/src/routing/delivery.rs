@@ -613,7 +613,7 @@ impl<'a> Delivery<'a> {
                 let delay = (delay.saturating_mul(factor))
                     .min(self.router.config.timeout)
                     .mul_f64(1.0 + fastrand::f64() / 2.0);
-                let is_due = Instant::now() + delay < self.deadline
+                let is_due = Instant::now() + delay < self.get_commit_deadline()
                     && (is_in_doubt || has_attempt && self.router.servers.pay_for_retry());
                 is_due.then_some(delay.max(MIN_ROUND_DELAY))?
             }
