@@ -2,6 +2,7 @@
 
 mod byte_budget;
 mod caching_allocator;
+mod cpu_clock;
 mod cpu_pressure;
 mod delay_control;
 mod fair_queue;
@@ -14,6 +15,7 @@ mod single_flight;
 
 pub use byte_budget::{BudgetScope, ByteBudget, Reservation};
 pub use caching_allocator::{CachingAllocator, enable_block_cache};
+pub use cpu_clock::read_thread_cpu_time;
 pub use cpu_pressure::CpuPressure;
 pub use delay_control::DelayControl;
 pub use fair_queue::{Capacity, Demand, FairQueue, LimitScope, TenantId};

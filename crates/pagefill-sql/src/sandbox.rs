@@ -53,6 +53,8 @@ pub(crate) struct Sandbox {
     /// Makes every commit fail: the second guard, after `sqlite3_stmt_readonly`, against writes.
     pub is_commit_denied: bool,
     pub deadline: Option<Instant>,
+    /// The part of each statement's timeout that the request's prefetch has used.
+    pub prefetch_share: std::time::Duration,
     /// Present while a statement runs: when it is overdue, as no progress callback has ended it.
     pub hard_deadline: Option<Instant>,
     pub progress: Progress,

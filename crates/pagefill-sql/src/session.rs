@@ -176,7 +176,7 @@ impl Session {
 
     /// Returns a function, for other threads, that tells whether a statement is overdue. Neither a
     /// progress callback nor an allocation has been able to stop it, and its commit hook has not run.
-    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> bool + Send> {
+    pub fn share_overdue_check(&self) -> Box<dyn Fn() -> bool + Send + Sync> {
         let sandbox = self.executor.sandbox.clone();
         Box::new(move || {
             let sandbox = (sandbox.try_lock()).filter(|sandbox| !sandbox.is_committing);

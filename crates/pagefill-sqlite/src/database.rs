@@ -34,6 +34,7 @@ use crate::{
     heap::{TenantScope, exceeds_idle_share, has_room_for_caches},
     live_file::{LOCK_TIMEOUT, LiveFile, LockState},
     miss::MissResolver,
+    pass_timer::PassControl,
     run_ahead::RunAhead,
     shared_prefetch::SharedPrefetches,
     temporary_file::forbid_large_files,
@@ -310,6 +311,26 @@ impl Database {
         self.prefetches.join_or_run(workload, state, prefetch).await
     }
 
+    /// Like `prefetch`, but ends at `statement_timeout`, or else at that of the limits. Its time counts
+    /// toward the timeouts of the statements when `workload` is executed.
+    pub async fn prefetch_within_timeout(
+        self: &Arc<Self>,
+        workload: &Arc<Workload>,
+        statement_timeout: Option<Duration>,
+    ) -> MissStatistics {
+        let timeout = statement_timeout.unwrap_or(self.options.limits.statement_timeout);
+        let remaining_time = timeout.saturating_sub(*workload.prefetch_time.lock());
+        let started_at = Instant::now();
+        let result = tokio::time::timeout(remaining_time, self.prefetch(workload)).await;
+        let elapsed_time = started_at.elapsed();
+        *workload.prefetch_time.lock() += elapsed_time;
+        result.unwrap_or(MissStatistics {
+            wait_count: 1,
+            wait_time: elapsed_time,
+            ..MissStatistics::default()
+        })
+    }
+
     async fn run_prefetch_rounds(self: &Arc<Self>, workload: &Arc<Workload>) -> MissStatistics {
         let mut statistics = MissStatistics::default();
         // A stream that stays open would wait for a page with the write lock.
@@ -327,7 +348,8 @@ impl Database {
             }
             self.warm_connection();
             // The request's own run finds what a sketch has hidden, which is seldom worth a pass.
-            let is_last_round = misses.is_complete() && !misses.may_have_dependents() && may_miss;
+            let is_last_round = misses.expiry_time.is_some()
+                || (misses.is_complete() && !misses.may_have_dependents() && may_miss);
             let started_at = Instant::now();
             let is_fetched = self.run_ahead.fetch_round(Some(workload), misses).await;
             statistics.wait_count += 1;
@@ -419,6 +441,7 @@ impl Database {
             let mut session = Session::new(connection, self.options.limits.clone(), take_failure)?;
             file.lock().handle = Arc::downgrade(&file);
             file.lock().is_overdue = session.share_overdue_check();
+            file.lock().misses.is_overdue = Some(session.share_overdue_check().into());
             file.lock().has_only_deletes = session.share_delete_flag();
             file.lock().has_statistics_write = session.share_statistics_flag();
             let shared = file.clone();
@@ -491,7 +514,9 @@ impl Database {
             if let Ok(connection) = database.acquire_connection() {
                 database.release_connection(connection);
                 let workload = Workload::new(Vec::new(), Default::default(), Default::default());
-                database.run_ahead.speculate(&workload, Budget::INITIAL);
+                database
+                    .run_ahead
+                    .speculate(&workload, Budget::INITIAL, PassControl::default());
             }
         })
         .await
@@ -517,6 +542,7 @@ impl Database {
         {
             let mut file = connection.file.lock();
             file.misses.reset(Some(workload.clone()));
+            file.misses.pacer = file.pacer.clone();
             file.write_access = write_access;
             file.write_guard = file.write_guard.take().or(write_guard);
             file.start_request();
@@ -524,6 +550,12 @@ impl Database {
         let _scope = TenantScope::enter(self.volume.get_tenant());
         set_temporary_file_tenant(self.volume.get_tenant().as_str().into());
         connection.session.set_profile(workload.profile);
+        let prefetch_time = *workload.prefetch_time.lock();
+        (connection.session).set_prefetch_time(
+            prefetch_time,
+            &workload.requests,
+            &workload.stored_sql,
+        );
         let inline_budget = connection.inline_budget.take();
         let mut execute = || {
             let results = connection.session.execute(&workload.requests, access);

@@ -18,6 +18,7 @@ mod live_file;
 mod miss;
 mod miss_run;
 mod pass_scheduler;
+mod pass_timer;
 mod placeholder;
 mod prediction;
 mod quota;

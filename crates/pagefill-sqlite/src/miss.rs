@@ -11,13 +11,14 @@ use std::{
 };
 
 use pagefill_format::{PageNumber, PageSource, btree::BtreePage};
-use pagefill_sql::Intent;
+use pagefill_sql::{Intent, Pacer};
 use pagefill_volume::{FetchOptions, RegionDownload, Scan, Volume, VolumeError};
 
 use crate::{
     FileError,
     auto_vacuum::fetch_moved_pages,
     miss_run::{MissRuns, RunForecast},
+    pass_timer::PassControl,
     run_ahead::{RunAhead, Workload},
     stop_check::StopCheck,
     trace::{Budget, PredictedMisses},
@@ -67,7 +68,7 @@ pub(crate) struct MissResolver {
     run_ahead: Arc<RunAhead>,
     workload: Option<Arc<Workload>>,
     budget: Budget,
-    /// Misses in a row that run-ahead did not predict. It is tried again at each power of two.
+    /// Misses in a row that run-ahead did not predict, or too slowly. It is tried again at each power of two.
     unpredicted_count: u32,
     probe_count: u32,
     /// The predicted pages that the latest probe has left out.
@@ -80,6 +81,9 @@ pub(crate) struct MissResolver {
     failure: Option<VolumeError>,
     /// The free pages of the last commit with `auto_vacuum = FULL`.
     pub vacuum_page_count: Arc<AtomicU32>,
+    /// The request's pacer and the connection's overdue check, which control the passes.
+    pub pacer: Option<Arc<dyn Pacer>>,
+    pub is_overdue: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
     pub statistics: MissStatistics,
 }
 
@@ -103,6 +107,8 @@ impl MissResolver {
             scans: Vec::new(),
             failure: None,
             vacuum_page_count: Arc::default(),
+            pacer: None,
+            is_overdue: None,
             statistics: MissStatistics::default(),
         }
     }
@@ -113,6 +119,7 @@ impl MissResolver {
         vacuum_page_count.store(0, Relaxed);
         let resolver = Self {
             vacuum_page_count,
+            is_overdue: self.is_overdue.take(),
             ..Self::new(self.volume.clone(), self.run_ahead.clone(), workload)
         };
         std::mem::replace(self, resolver).statistics
@@ -215,6 +222,14 @@ impl MissResolver {
         plan
     }
 
+    fn create_pass_control(&self) -> PassControl {
+        PassControl {
+            pacer: self.pacer.clone(),
+            should_stop: (self.is_overdue.clone())
+                .map(|is_overdue| Box::new(move |_: Duration| is_overdue()) as _),
+        }
+    }
+
     fn find_misses(&mut self, page_number: PageNumber) -> PredictedMisses {
         let is_probe_consumed = self.deferred_pages.contains(&page_number);
         if is_probe_consumed {
@@ -225,10 +240,13 @@ impl MissResolver {
             || self.unpredicted_count == 0
             || self.unpredicted_count.is_power_of_two();
         let mut misses = match self.workload.as_ref().filter(|_| should_speculate) {
-            Some(workload) => self.run_ahead.speculate(workload, self.budget),
+            Some(workload) => {
+                self.run_ahead
+                    .speculate(workload, self.budget, self.create_pass_control())
+            }
             None => PredictedMisses::default(),
         };
-        self.unpredicted_count = if misses.predicts_page(page_number) {
+        self.unpredicted_count = if misses.predicts_page(page_number) && !misses.is_unprofitable() {
             0
         } else {
             self.unpredicted_count + 1

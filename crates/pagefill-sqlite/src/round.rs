@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -13,6 +16,7 @@ use pagefill_volume::{FetchOptions, Volume};
 use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::{
+    pass_timer::PassControl,
     run_ahead::{RunAhead, Workload},
     trace::{Budget, PredictedMisses},
 };
@@ -24,6 +28,10 @@ const MAX_SEPARATE_FETCH_COUNT: usize = 12;
 const MAX_REPORTED_PAGE_COUNT: usize = 100;
 /// Pages that arrive within this time share a pass. It doubles after a pass that finds nothing new.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(12);
+/// A pass whose caller has stopped waiting ends after this CPU time. A usual one is complete by then.
+const MAX_UNCLAIMED_CPU_TIME: Duration = Duration::from_millis(25);
+/// A prefetch waits this long for its turn behind slow passes. Its request can find the pages itself.
+const MAX_SLOW_QUEUE_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns whether the missed pages are readable; their siblings may still be in flight.
 /// Failures are left to the connection that really needs the page.
@@ -102,6 +110,7 @@ impl Drop for UnclaimedMisses {
 impl RunAhead {
     /// Like `run_pass`, for a caller that will fetch the misses. A prefetch beside a peer's reply
     /// often ends during its first pass, and the request should not wait for a second one.
+    /// It finds nothing if slow passes of the tenant keep it from starting.
     pub async fn run_fetching_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
         let (volume, runtime) = (self.volume.clone(), Handle::current());
         let wrap_misses = |misses| UnclaimedMisses {
@@ -109,11 +118,24 @@ impl RunAhead {
             volume,
             runtime,
         };
-        std::mem::take(&mut self.run_queued_pass(workload, wrap_misses).await.misses)
+        let has_started = Arc::<AtomicBool>::default();
+        let wait_for_slow_queue = async {
+            tokio::time::sleep(MAX_SLOW_QUEUE_DELAY).await;
+            self.pass_expiries.notified().await;
+            !has_started.load(Relaxed)
+        };
+        tokio::select! {
+            biased;
+            mut result = self.run_queued_pass(workload, has_started.clone(), wrap_misses) => {
+                std::mem::take(&mut result.misses)
+            }
+            true = wait_for_slow_queue => PredictedMisses::default(),
+        }
     }
 
     pub async fn run_pass(self: &Arc<Self>, workload: &Arc<Workload>) -> PredictedMisses {
-        self.run_queued_pass(workload, |misses| misses).await
+        self.run_queued_pass(workload, Arc::default(), |misses| misses)
+            .await
     }
 
     pub fn admits_optional_pass(&self, workload: &Workload) -> bool {
@@ -124,12 +146,28 @@ impl RunAhead {
     async fn run_queued_pass<T: Send + 'static>(
         self: &Arc<Self>,
         workload: &Arc<Workload>,
+        has_started: Arc<AtomicBool>,
         wrap_misses: impl FnOnce(PredictedMisses) -> T + Send + 'static,
     ) -> T {
         let (run_ahead, pass_workload) = (self.clone(), workload.clone());
         let (sender, receiver) = oneshot::channel();
+        let caller = Arc::new(());
+        let (weak_caller, shared_run_ahead) = (Arc::downgrade(&caller), self.clone());
+        let should_stop = move |cpu_time| {
+            (cpu_time > MAX_UNCLAIMED_CPU_TIME && weak_caller.strong_count() == 0)
+                || (shared_run_ahead.pass_scheduler.get())
+                    .is_some_and(|scheduler| !scheduler.admits_cpu_time(cpu_time))
+        };
+        let control = PassControl {
+            pacer: None,
+            should_stop: Some(Box::new(should_stop)),
+        };
         let pass = move || {
-            let misses = run_ahead.speculate(&pass_workload, Budget::INITIAL);
+            has_started.store(true, Relaxed);
+            let misses = run_ahead.speculate(&pass_workload, Budget::INITIAL, control);
+            if misses.expiry_time.is_some() {
+                run_ahead.pass_expiries.notify_waiters();
+            }
             let new_page_count = (misses.list_missed_pages().into_iter())
                 .filter(|page_number| !run_ahead.volume.is_being_read(*page_number))
                 .take(MAX_REPORTED_PAGE_COUNT)

@@ -5,8 +5,11 @@
 //! a predicted statement rows that lead only to further predictions.
 
 use std::{
-    sync::{Arc, OnceLock, atomic::AtomicBool},
-    time::Instant,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use pagefill_format::{PageSource, btree::read_u32};
@@ -14,14 +17,17 @@ use pagefill_hrana::{Stmt, StreamRequest, StreamResponse, StreamResult};
 use pagefill_runtime::panic_scope::catch_panic;
 use pagefill_sql::{
     Access, ClientProfile, FaultScope, Intent, SchemaSource, Session, StoredSql, classify_requests,
+    run_until_stopped,
 };
 use pagefill_volume::Volume;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::{
     DatabaseOptions, FileError, PassScheduler,
     filters::install_hooks,
     heap::TenantScope,
+    pass_timer::{PassControl, PassTimer},
     sketch::SketchReader,
     trace::{Budget, PredictedMisses, Trace},
     transaction::{Transaction, require_transaction},
@@ -48,6 +54,8 @@ pub struct Workload {
     pub(crate) is_predicted: bool,
     /// Whether its passes precede others. It is set at first, for a request whose tenant has no owner yet.
     pub is_urgent: AtomicBool,
+    /// The time of `Database::prefetch_within_timeout`, which counts toward its statements' timeouts.
+    pub(crate) prefetch_time: Mutex<Duration>,
 }
 
 impl Workload {
@@ -68,6 +76,7 @@ impl Workload {
             predicted_row_count: 0,
             is_predicted: false,
             is_urgent: true.into(),
+            prefetch_time: Mutex::default(),
         }
     }
 }
@@ -149,6 +158,8 @@ pub(crate) struct RunAhead {
     pub options: DatabaseOptions,
     idle_speculators: Mutex<Vec<Speculator>>,
     pub pass_scheduler: OnceLock<Box<dyn PassScheduler>>,
+    /// Notified when the timer has ended a queued pass.
+    pub pass_expiries: Notify,
 }
 
 fn has_triggers(session: &mut Session) -> bool {
@@ -176,6 +187,7 @@ impl RunAhead {
             options,
             idle_speculators: Mutex::default(),
             pass_scheduler: OnceLock::new(),
+            pass_expiries: Notify::new(),
         }
     }
 
@@ -188,15 +200,25 @@ impl RunAhead {
     }
 
     /// Runs `workload` against the local pages, and returns the pages that it would have to wait for.
-    pub fn speculate(&self, workload: &Workload, budget: Budget) -> PredictedMisses {
+    pub fn speculate(
+        &self,
+        workload: &Workload,
+        budget: Budget,
+        control: PassControl,
+    ) -> PredictedMisses {
         // A background task may run a tenant's SQL here, on each of its servers.
         (self.is_enabled())
-            .then(|| catch_panic(|| self.run_passes(workload, budget)))
+            .then(|| catch_panic(|| self.run_passes(workload, budget, control)))
             .flatten()
             .unwrap_or_default()
     }
 
-    fn run_passes(&self, workload: &Workload, budget: Budget) -> PredictedMisses {
+    fn run_passes(
+        &self,
+        workload: &Workload,
+        budget: Budget,
+        control: PassControl,
+    ) -> PredictedMisses {
         let started_at = Instant::now();
         let _scope = TenantScope::enter(self.volume.get_tenant());
         let _faults = FaultScope::enter();
@@ -226,7 +248,19 @@ impl RunAhead {
             session.set_schema_source(file.clone());
             session.load_schema().ok().map(|()| session)
         });
-        let (mut pass_count, mut rows) = (0, Vec::new());
+        let (mut pass_count, mut rows, mut is_damaged) = (0, Vec::new(), false);
+        // The timer omits the parsing of the schema, which later passes do not repeat.
+        let timer = PassTimer::start(budget.get_max_cpu_time(), control);
+        let has_refused_allocation = Arc::new(AtomicBool::new(false));
+        // One instruction can take long, and only the allocator interrupts it.
+        let should_refuse_allocation = {
+            let (timer, has_refused) = (timer.clone(), has_refused_allocation.clone());
+            Arc::new(move || {
+                let is_expired = timer.check_expiry();
+                has_refused.store(is_expired, Relaxed);
+                is_expired
+            })
+        };
         if let Some(session) = &mut session {
             let copies_rows = workload.intent != Intent::ReadOnly && {
                 let cookie = file.lock().get_version(false);
@@ -238,16 +272,23 @@ impl RunAhead {
             loop {
                 file.lock().trace.copies_rows = copies_rows;
                 file.lock().trace.has_limit = has_limit;
+                file.lock().trace.timer = Some(timer.clone());
                 let shared_file = file.clone();
                 let should_stop = Arc::new(move || shared_file.lock().trace.take_step());
-                rows = session.speculate(
-                    &workload.requests,
-                    &workload.stored_sql,
-                    should_stop,
-                    workload.predicted_row_count,
-                );
+                let speculate = || {
+                    session.speculate(
+                        &workload.requests,
+                        &workload.stored_sql,
+                        should_stop,
+                        workload.predicted_row_count,
+                    )
+                };
+                let result = run_until_stopped(should_refuse_allocation.clone(), speculate);
+                is_damaged = result.is_none() || has_refused_allocation.load(Relaxed);
+                rows = result.unwrap_or_default();
                 pass_count += 1;
                 let trace = &mut file.lock().trace;
+                trace.misses.is_over_step_budget |= is_damaged;
                 if pass_count == MAX_PASS_COUNT
                     || !trace.misses.is_complete()
                     || !trace.sketches.finish_pass()
@@ -261,9 +302,11 @@ impl RunAhead {
         }
         let misses = PredictedMisses {
             rows,
+            expiry_time: timer.finish_pass(),
             ..std::mem::take(&mut file.lock().trace).misses
         };
-        let session = session.and_then(|mut session| session.reset().then_some(session));
+        let session =
+            session.and_then(|mut session| (!is_damaged && session.reset()).then_some(session));
         tracing::trace!(
             tenant = %self.volume.get_tenant(),
             intent = ?workload.intent,

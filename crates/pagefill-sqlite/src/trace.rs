@@ -1,6 +1,10 @@
 //! One pass of run-ahead: answers each miss with a placeholder, and records what to fetch.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use pagefill_format::{
     PageNumber,
@@ -15,6 +19,7 @@ use crate::{
     filters::{FabricatedColumns, FilterTracker},
     full_text::FullTextTracker,
     index_search::IndexSearchDetector,
+    pass_timer::PassTimer,
     placeholder::{
         read_last_leaf, shorten_first_record, write_index_placeholder, write_overflow_placeholder,
         write_tree_placeholder,
@@ -42,6 +47,10 @@ const MAX_LIMITED_LEAF_COUNT: usize = 96;
 const MAX_EDGE_COUNT: usize = 64;
 /// A pass ends this long after its latest miss, as a placeholder can make a recursive query endless.
 const MAX_STEP_COUNT_AFTER_MISS: usize = Budget::INITIAL.step_count;
+/// The CPU time that a budget allows for each of its steps. A usual step takes 4 µs.
+const MAX_MEAN_STEP_TIME: Duration = Duration::from_micros(25);
+/// The time of a fast read from the store, which a pass saves for each page that it finds.
+const MIN_ROUND_TRIP_TIME: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -64,6 +73,10 @@ impl Budget {
         miss_cost: 16_384,
         step_count: 400_000,
     };
+
+    pub fn get_max_cpu_time(self) -> Duration {
+        MAX_MEAN_STEP_TIME * self.step_count as u32
+    }
 
     /// Each round starts the request again, so geometric growth keeps the total work linear.
     pub fn grow(self, misses: &PredictedMisses) -> Self {
@@ -108,7 +121,10 @@ pub(crate) struct PredictedMisses {
     pub edges: Vec<Edge>,
     pub scan: Option<FoundScan>,
     pub is_over_miss_budget: bool,
+    /// Also set if the pass's timer has ended it.
     pub is_over_step_budget: bool,
+    /// The CPU time of the pass, if its timer has ended it.
+    pub expiry_time: Option<Duration>,
     /// The first `Workload::predicted_row_count` rows. They may come from placeholders.
     pub rows: Vec<Vec<pagefill_hrana::Value>>,
 }
@@ -149,6 +165,11 @@ impl PredictedMisses {
         self.tree_pages.len() > self.sketched_pages.len() || !self.other_pages.is_empty()
     }
 
+    /// Returns whether the timer has ended the pass, after more than a round trip for each of its pages.
+    pub fn is_unprofitable(&self) -> bool {
+        self.expiry_time > Some(MIN_ROUND_TRIP_TIME * self.ordered_pages.len() as u32)
+    }
+
     /// Returns whether the pass reached the end of the request.
     pub fn is_complete(&self) -> bool {
         self.scan.is_none() && !self.is_over_miss_budget && !self.is_over_step_budget
@@ -186,6 +207,8 @@ pub(crate) struct Trace {
     remaining_step_count: usize,
     /// The steps since the latest new miss, if there was one.
     step_count_after_miss: Option<usize>,
+    /// Absent while the connection is opened.
+    pub timer: Option<Arc<PassTimer>>,
     is_write: bool,
     /// Whether a table's placeholder repeats a true row. That passes most conditions and so fires
     /// the triggers, but makes the pass fetch the index leaves of the wrong row too.
@@ -223,7 +246,8 @@ impl Trace {
         self.remaining_step_count = self.remaining_step_count.saturating_sub(1);
         self.step_count_after_miss = self.step_count_after_miss.map(|count| count + 1);
         self.misses.is_over_step_budget |= self.remaining_step_count == 0
-            || self.step_count_after_miss > Some(MAX_STEP_COUNT_AFTER_MISS);
+            || self.step_count_after_miss > Some(MAX_STEP_COUNT_AFTER_MISS)
+            || (self.timer.as_ref()).is_some_and(|timer| timer.pace_and_check_expiry());
         self.misses.is_over_step_budget
             || self.misses.is_over_miss_budget
             || self.misses.scan.is_some()
@@ -297,6 +321,7 @@ impl Trace {
     fn record_miss(&mut self, page_number: PageNumber, is_tree_page: bool, cost: usize) {
         if self.missed_pages.insert(page_number) {
             self.step_count_after_miss = Some(0);
+            self.timer.iter().for_each(|timer| timer.record_miss());
             self.misses.ordered_pages.push(page_number);
             match is_tree_page {
                 true => self.misses.tree_pages.push(page_number),

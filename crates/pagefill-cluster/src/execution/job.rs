@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use pagefill_format::{ExecutionCost, RequestId, Txid};
 use pagefill_hrana::StreamRequest;
-use pagefill_runtime::{inline::InlineAbort, panic_scope::catch_panic};
+use pagefill_runtime::{inline::InlineAbort, panic_scope::catch_panic, read_thread_cpu_time};
 use pagefill_sql::{Access, Intent, has_schema_change};
 use pagefill_sqlite::{FileError, MissStatistics, Workload, WriteGuard};
 use pagefill_storage::{run_blocking, run_blocking_with_priority};
@@ -25,7 +25,6 @@ use crate::{
     execution::{
         Executor,
         keys::RequestName,
-        metering::read_thread_cpu_time,
         scheduler::time_slicer::{RunGuard, TimeSlicer},
         stream_connection::StreamConnection,
         write_admission::WriteChecks,

@@ -5,7 +5,6 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use derive_new::new;
-use nix::time::ClockId;
 use pagefill_format::{ExecutionCost, TenantName, Usage, UsageRecord};
 use pagefill_hrana::StreamRequest;
 use pagefill_storage::{UsageWriter, delete_expired_usage};
@@ -23,12 +22,6 @@ use crate::{
 const FLUSH_INTERVAL_MS: u64 = 60_000;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(6 * 3600);
-
-/// Returns the CPU time of the calling thread, which leaves out its waits for pages and locks.
-pub(crate) fn read_thread_cpu_time() -> Duration {
-    let time = ClockId::CLOCK_THREAD_CPUTIME_ID.now();
-    time.expect("every thread has a CPU clock").into()
-}
 
 /// Returns whether `pipeline` only fetches a further chunk of a cursor or a dump.
 pub(crate) fn is_spool_read(pipeline: &Pipeline) -> bool {

@@ -7,7 +7,7 @@ use pagefill_format::Txid;
 use pagefill_hrana::StreamRequest;
 use pagefill_runtime::LimitScope;
 use pagefill_sql::{Access, Intent};
-use pagefill_sqlite::MissStatistics;
+use pagefill_sqlite::{MissStatistics, Workload};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -198,6 +198,17 @@ pub(crate) async fn wait_for_dependency(
     }
 }
 
+/// Fetches the pages that `workload` needs, within the tenant's statement timeout. Fails at `deadline`.
+async fn prefetch_pages(
+    replica: &Replica,
+    workload: &Arc<Workload>,
+    deadline: Instant,
+) -> Result<MissStatistics, RequestError> {
+    let timeout = replica.log.lock_head().manifest.statement_timeout;
+    let prefetch = (replica.database).prefetch_within_timeout(workload, timeout.map(Into::into));
+    limit_wait(deadline, prefetch).await
+}
+
 impl Executor {
     /// Runs `job`, and fetches the pages that it misses.
     async fn run_with_prefetch(
@@ -232,7 +243,7 @@ impl Executor {
                             .admit_prefetch(&replica, &workload, job.start_deadline)
                             .await?;
                     }
-                    limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?
+                    prefetch_pages(&replica, &workload, job.start_deadline).await?
                 }
                 false => MissStatistics::default(),
             };
@@ -253,7 +264,7 @@ impl Executor {
                 job.start_deadline,
             )
             .await?;
-        let misses = limit_wait(job.start_deadline, replica.database.prefetch(&workload)).await?;
+        let misses = prefetch_pages(&replica, &workload, job.start_deadline).await?;
         self.run_prefetched_job(job, misses).await
     }
 
@@ -298,7 +309,7 @@ impl Executor {
                         deadline,
                     )
                     .await?;
-                let misses = limit_wait(deadline, replica.database.prefetch(&workload)).await?;
+                let misses = prefetch_pages(replica, &workload, deadline).await?;
                 EarlyRun::Prefetched(permits, misses)
             }
             Ok(outcome) => EarlyRun::Finished(state, outcome.into()),

@@ -175,7 +175,8 @@ impl Executor {
         self.is_snapshot_stale.set(false);
         let mut sandbox = self.sandbox.lock();
         sandbox.activity = activity;
-        sandbox.deadline = Instant::now().checked_add(self.get_statement_timeout().1);
+        let timeout = (self.get_statement_timeout().1).saturating_sub(sandbox.prefetch_share);
+        sandbox.deadline = Instant::now().checked_add(timeout);
         sandbox.denial = None;
         sandbox.rowid_zero_tables.clear();
         sandbox.was_in_transaction = !self.connection.is_autocommit();

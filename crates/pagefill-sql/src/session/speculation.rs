@@ -1,6 +1,6 @@
 //! Runs a pipeline without effect, for run-ahead.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pagefill_hrana::{Col, Error, StreamRequest, Value};
 
@@ -35,6 +35,29 @@ impl Session {
     /// For a [`Verifier`](crate::Verifier), which runs statements without effect too.
     pub(crate) fn get_executor(&mut self) -> &mut Executor {
         &mut self.executor
+    }
+
+    /// Deducts equal shares of `prefetch_time` from the timeouts of the queries and writes of `requests`.
+    /// It applies until the next call.
+    pub fn set_prefetch_time(
+        &mut self,
+        prefetch_time: Duration,
+        requests: &[StreamRequest],
+        stored: &StoredSql,
+    ) {
+        let mut statement_count = 0;
+        if !prefetch_time.is_zero() {
+            stored.visit_statements(requests, |sql, _| {
+                for statement in sql.iter_statements() {
+                    statement_count += u32::from(matches!(
+                        statement.kind,
+                        StatementKind::Read | StatementKind::RowWrite | StatementKind::SchemaWrite
+                    ));
+                }
+            });
+        }
+        self.executor.sandbox.lock().prefetch_share =
+            (prefetch_time.checked_div(statement_count)).unwrap_or_default();
     }
 
     /// Runs the queries and writes of `requests` only to make SQLite read the pages that they

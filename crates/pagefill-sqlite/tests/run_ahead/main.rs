@@ -8,6 +8,7 @@ mod limits;
 mod prediction;
 mod scan_search;
 mod sketches;
+mod slow_passes;
 mod stops;
 #[allow(dead_code)]
 #[path = "../../../pagefill-storage/tests/storage/support.rs"]

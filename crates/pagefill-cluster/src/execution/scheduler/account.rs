@@ -147,6 +147,11 @@ impl Account {
         delay
     }
 
+    /// Returns whether work may go on that has used `cpu_time`, for which the quota is charged later.
+    pub fn admits_uncharged_time(&self, cpu_time: Duration) -> bool {
+        cpu_time < TIME_SLICE || self.costs.lock().quota.has_spare_time(cpu_time)
+    }
+
     /// See `QuotaBucket::charge_spare_time`.
     pub fn charge_spare_quota(&self, cpu_time: Duration, min_interval: Duration) -> Duration {
         (self.costs.lock().quota).charge_spare_time(cpu_time, min_interval)

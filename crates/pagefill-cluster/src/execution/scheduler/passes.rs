@@ -12,18 +12,15 @@ use std::{
 
 use derive_new::new;
 use futures::future::BoxFuture;
-use pagefill_runtime::{CpuPressure, Demand};
+use pagefill_runtime::{CpuPressure, Demand, read_thread_cpu_time};
 use pagefill_sqlite::{Pass, PassScheduler, Workload};
 use pagefill_storage::run_blocking_with_priority;
 use tokio::time::{Instant, timeout};
 
-use crate::execution::{
-    metering::read_thread_cpu_time,
-    scheduler::{
-        Refusal, Resource, SERVER_TURN_US, Scheduler,
-        account::{Account, TIME_SLICE},
-        wait_for_next_turn,
-    },
+use crate::execution::scheduler::{
+    Refusal, Resource, SERVER_TURN_US, Scheduler,
+    account::{Account, TIME_SLICE},
+    wait_for_next_turn,
 };
 
 /// The CPU time to request, receive and decode one page (`journal/first-answer-cpu.md`).
@@ -125,6 +122,10 @@ impl PassScheduler for TenantPasses {
             .scheduler
             .check_pass_delay(&self.account, workload, timeout))
         .is_ok()
+    }
+
+    fn admits_cpu_time(&self, cpu_time: Duration) -> bool {
+        self.account.admits_uncharged_time(cpu_time)
     }
 
     fn run_pass(&self, workload: &Workload, pass: Pass) -> BoxFuture<'_, ()> {

@@ -48,6 +48,14 @@ impl QuotaBucket {
         cpu_time.saturating_sub(charged_time)
     }
 
+    /// Returns whether `cpu_time` fits into a third of the burst, as three passes can be uncharged at once.
+    pub fn has_spare_time(&self, cpu_time: Duration) -> bool {
+        self.0.is_none_or(|(quota, earned_at)| {
+            let debt = earned_at.map_or(Duration::ZERO, |time| time - Instant::now());
+            debt + 3 * quota.compute_interval(cpu_time) <= BURST_INTERVAL
+        })
+    }
+
     /// Returns how long the tenant must wait before it uses more.
     pub fn get_delay(&self) -> Duration {
         let earned_at = self.0.and_then(|(_, earned_at)| earned_at);
@@ -85,6 +93,19 @@ mod tests {
         }
         // In 10 s the tenant earns 100 ms and half a burst, of which the requests take 20 ms.
         assert_eq!(unpaid_time.as_millis(), 915);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn spare_time_is_a_third_of_the_unused_burst() {
+        let mut bucket = QuotaBucket::default();
+        let check_times = |bucket: &QuotaBucket| {
+            [50, 100, 101].map(|time_ms| bucket.has_spare_time(Duration::from_millis(time_ms)))
+        };
+        assert_eq!(check_times(&bucket), [true; 3]);
+        bucket.set_quota("0.301".parse().ok());
+        assert_eq!(check_times(&bucket), [true, true, false]);
+        bucket.charge_cpu_time(Duration::from_millis(100));
+        assert_eq!(check_times(&bucket), [true, false, false]);
     }
 
     #[tokio::test(start_paused = true)]

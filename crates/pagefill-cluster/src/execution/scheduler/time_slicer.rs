@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use pagefill_runtime::read_thread_cpu_time;
 use pagefill_sql::{Pacer, PageAccess};
 use pagefill_storage::block_on;
 use parking_lot::Mutex;
@@ -16,7 +17,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{
     execution::{
         cancellation::CancellationCause,
-        metering::read_thread_cpu_time,
         scheduler::{
             Permit, Resource, Scheduler,
             account::{Account, MAX_SHORT_RUN, TIME_SLICE},
@@ -32,6 +32,8 @@ struct State {
     core: Option<Permit>,
     /// The thread's CPU time when the slice began. Without a core, a slice is a short run.
     slice_start: Option<Duration>,
+    /// The thread's CPU time up to which the quota has been charged. A wait ends a slice without a charge.
+    charged_until: Option<Duration>,
     next_check: Option<Instant>,
     charged_time: Duration,
     is_interrupted: bool,
@@ -145,17 +147,21 @@ impl TimeSlicer {
     fn renew_slice(&self) {
         let (mut state, cpu_time) = (self.state.lock(), read_thread_cpu_time());
         let used_time = cpu_time - *state.slice_start.get_or_insert(cpu_time);
-        if used_time < state.core.as_ref().map_or(MAX_SHORT_RUN, |_| TIME_SLICE) {
+        let uncharged_time = cpu_time - *state.charged_until.get_or_insert(cpu_time);
+        if used_time < state.core.as_ref().map_or(MAX_SHORT_RUN, |_| TIME_SLICE)
+            && self.account.admits_uncharged_time(uncharged_time)
+        {
             return;
         }
         let mut demand = self.account.create_core_demand();
         if state.core.take().is_some() {
             demand.cost = TIME_SLICE;
         }
-        state.charged_time += used_time;
+        state.charged_time += uncharged_time;
+        state.charged_until = Some(cpu_time);
         drop(state);
         let core = block_on(async {
-            self.wait_for_quota(used_time).await;
+            self.wait_for_quota(uncharged_time).await;
             self.scheduler.wait_for_permit(Resource::Core, demand).await
         });
         let mut state = self.state.lock();
