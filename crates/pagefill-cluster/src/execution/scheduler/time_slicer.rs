@@ -228,3 +228,28 @@ impl Pacer for TimeSlicer {
         !self.check_caller() || self.is_cancelled()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefill_storage::run_blocking;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn slices_that_end_in_a_wait_are_charged_during_the_run() {
+        let account = Arc::<Account>::default();
+        assert!(account.check_quota("0.1".parse().ok()).is_ok());
+        let slicer = TimeSlicer::new(Scheduler::new(1, 1), account, None, None, Weak::new());
+        let charged_time = run_blocking(move || {
+            for _ in 0..12 {
+                assert!(slicer.pace());
+                let end_time = read_thread_cpu_time() + TIME_SLICE / 5;
+                while read_thread_cpu_time() < end_time {}
+                slicer.release_core();
+            }
+            slicer.get_charged_time()
+        })
+        .await;
+        assert!(charged_time >= TIME_SLICE, "{charged_time:?}");
+    }
+}
