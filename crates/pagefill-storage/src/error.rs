@@ -66,6 +66,12 @@ pub enum StorageError {
         tenant: TenantName,
         valid_from_ms: u64,
     },
+    #[error("cannot read the restore points from txid {txid} of {}: {cause}", deleted_epoch.map_or("the tenant".to_owned(), |epoch| format!("the deleted tenant with epoch {epoch}")))]
+    RestorePointsUnreadable {
+        txid: Txid,
+        deleted_epoch: Option<Epoch>,
+        cause: Box<Self>,
+    },
     #[error("no restore point at {target}; {nearest}")]
     NoRestorePoint { target: String, nearest: String },
 }

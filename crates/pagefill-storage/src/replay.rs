@@ -94,6 +94,15 @@ impl Replay {
         }
     }
 
+    /// Like `new`, and ends at the next restore point.
+    pub fn until_next_point(history: Arc<History>, point_index: usize) -> Self {
+        let next_point = history.timeline.restore_points.get(point_index + 1);
+        let end = next_point.map_or(history.timeline.end, |point| point.position);
+        let mut replay = Self::new(history, point_index, u64::MAX);
+        replay.end = replay.end.min(end);
+        replay
+    }
+
     async fn read_record(&mut self) -> Result<LogRecord, StorageError> {
         let (start, end, history) = (self.state.position, self.end, &self.history);
         let records = self.records.get_or_insert_with(|| {

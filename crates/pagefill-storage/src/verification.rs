@@ -1,13 +1,16 @@
-//! Checks that the bucket holds everything that a tenant's current state needs.
+//! Checks that the bucket holds everything that the retained states of a name's tenants need.
+
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefill_format::TenantName;
+use pagefill_format::{Epoch, Manifest, RestorePoint, TenantName};
 use pagefill_store::{Priority, Store};
 use roaring::RoaringBitmap;
 
 use crate::{
-    BackupReport, Layer, Progress, RestoreTarget, StorageError, TenantBucket, history::History,
-    image::check_coverage, restore::retry_collected, run_blocking,
+    BackupReport, Layer, LayerStack, Progress, RestoreTarget, StorageError, TenantBucket,
+    history::History, image::check_coverage, reachability::Reachability, replay::Replay,
+    restore::retry_collected, run_blocking,
 };
 
 const READ_CONCURRENCY: usize = 128;
@@ -53,7 +56,9 @@ pub(crate) async fn verify_layer(
     Ok(check_coverage(&layer.pages, &actual)?)
 }
 
-/// Checks the log tail, the txid chain, every byte of every current layer, and that each page is stored.
+/// Checks the log, the txid chain, every byte of every layer, and that each page is stored: for the
+/// latest state, the restore points and the name's deleted tenants. The report and `progress` cover
+/// the latest state. `TenantNotFound` implies that the deleted tenants are intact.
 pub async fn verify_tenant(
     store: &Store,
     tenant: &TenantName,
@@ -77,31 +82,139 @@ async fn verify_state(
     target: RestoreTarget,
     progress: Progress<'_>,
 ) -> Result<BackupReport, StorageError> {
-    retry_collected(|| async {
-        let history = History::read(&TenantBucket::new(store, tenant), target).await?;
-        if history.needs_unshipped_tail(target) {
-            return Err(history.report_unshipped_tail());
+    let bucket = &TenantBucket::new(store, tenant);
+    let result = match retry_collected(|| verify_latest_state(bucket, target, progress)).await {
+        Ok(history) => {
+            let report = BackupReport::new(&history.stack);
+            // The last point is the floor, which the latest state includes.
+            let point_count = history.timeline.restore_points.len() - 1;
+            verify_points(history.into(), point_count, None).await?;
+            Ok(report)
         }
-        let stack = history.stack;
-        check_coverage(
-            &stack.assign_pages(stack.list_pages()).1,
-            &RoaringBitmap::new(),
-        )?;
-        let to_byte_count = |page_count: u64| stack.page_size.to_byte_count(page_count);
-        let total_count = stack.layers.iter().map(|layer| layer.pages.len()).sum();
-        let mut done_count = 0;
-        // Newest layers come first: compaction replaces those soonest.
-        for layer in stack.layers.iter().rev() {
-            let report_pages = |page_count| {
-                progress(
-                    to_byte_count(done_count + page_count),
-                    to_byte_count(total_count),
-                )
-            };
-            verify_layer(layer, report_pages).await?;
-            done_count += layer.pages.len();
+        Err(error @ StorageError::TenantNotFound(_)) => Err(error),
+        Err(error) => return Err(error),
+    };
+    if let Some(manifest) = bucket.read_manifest(Priority::Bulk).await? {
+        for deleted in &manifest.deleted_tenants {
+            let history = History::from_deleted(bucket, &manifest, deleted);
+            let point_count = deleted.timeline.restore_points.len();
+            let deleted_epoch = Some(deleted.timeline.end.epoch);
+            verify_points(history.into(), point_count, deleted_epoch).await?;
         }
-        Ok(BackupReport::new(&stack))
-    })
-    .await
+    }
+    result
+}
+
+fn check_all_pages_stored(stack: &LayerStack) -> Result<(), StorageError> {
+    let missing_pages = stack.assign_pages(stack.list_pages()).1;
+    Ok(check_coverage(&missing_pages, &RoaringBitmap::new())?)
+}
+
+async fn verify_latest_state(
+    bucket: &TenantBucket,
+    target: RestoreTarget,
+    progress: Progress<'_>,
+) -> Result<History, StorageError> {
+    let history = History::read(bucket, target).await?;
+    if history.needs_unshipped_tail(target) {
+        return Err(history.report_unshipped_tail());
+    }
+    let stack = &history.stack;
+    check_all_pages_stored(stack)?;
+    let to_byte_count = |page_count: u64| stack.page_size.to_byte_count(page_count);
+    let total_count = stack.layers.iter().map(|layer| layer.pages.len()).sum();
+    let mut done_count = 0;
+    // Newest layers come first: compaction replaces those soonest.
+    for layer in stack.layers.iter().rev() {
+        let report_pages = |page_count| {
+            progress(
+                to_byte_count(done_count + page_count),
+                to_byte_count(total_count),
+            )
+        };
+        verify_layer(layer, report_pages).await?;
+        done_count += layer.pages.len();
+    }
+    Ok(history)
+}
+
+/// Checks the layers of `point`, except those of `verified_layers`, and adds them to that.
+async fn verify_point_layers(
+    history: &History,
+    point: &RestorePoint,
+    verified_layers: &mut Vec<Arc<Layer>>,
+) -> Result<(), StorageError> {
+    let (bucket, page_size) = (&history.bucket, history.timeline.page_size);
+    let priority = Priority::Bulk;
+    let stack = LayerStack::load(
+        bucket,
+        page_size,
+        &point.layers,
+        verified_layers,
+        &[],
+        priority,
+    );
+    let stack = stack.await?;
+    check_all_pages_stored(&stack)?;
+    for layer in stack.layers {
+        if !(verified_layers.iter()).any(|verified| Arc::ptr_eq(verified, &layer)) {
+            verify_layer(&layer, |_| {}).await?;
+            verified_layers.push(layer);
+        }
+    }
+    Ok(())
+}
+
+/// Checks the commits between the restore point with `point_index` and the next one.
+async fn verify_point_log(history: &Arc<History>, point_index: usize) -> Result<(), StorageError> {
+    let mut replay = Replay::until_next_point(history.clone(), point_index);
+    while let Some(commit) = replay.read_commit().await? {
+        let layer = Layer::new(&history.bucket, history.timeline.page_size, commit.layer)?;
+        verify_layer(&layer, |_| {}).await?;
+    }
+    Ok(())
+}
+
+fn retains_point_layers(manifest: &Manifest, point: &RestorePoint) -> bool {
+    (point.layers.iter()).all(|layer| manifest.iter_retained_layers().any(|other| other == layer))
+}
+
+fn retains_point_log(manifest: &Manifest, point: &RestorePoint) -> bool {
+    let ranges = Reachability::new(manifest).list_retained_ranges();
+    ranges.iter().any(|range| range.contains(&point.position))
+}
+
+/// Checks the first `point_count` restore points of `history`, and the log after each. What expires
+/// meanwhile is skipped, since starting again might never end on a busy tenant.
+async fn verify_points(
+    history: Arc<History>,
+    point_count: usize,
+    deleted_epoch: Option<Epoch>,
+) -> Result<(), StorageError> {
+    let mut verified_layers = history.stack.layers.clone();
+    for index in (0..point_count).rev() {
+        let point = &history.timeline.restore_points[index];
+        let (layer_result, log_result) = tokio::join!(
+            biased;
+            verify_point_layers(&history, point, &mut verified_layers),
+            verify_point_log(&history, index),
+        );
+        if layer_result.is_ok() && log_result.is_ok() {
+            continue;
+        }
+        let manifest = history
+            .bucket
+            .read_existing_manifest(Priority::Bulk)
+            .await?;
+        let layer_error = (layer_result.err()).filter(|_| retains_point_layers(&manifest, point));
+        let log_error = (log_result.err()).filter(|_| retains_point_log(&manifest, point));
+        if let Some(cause) = layer_error.or(log_error) {
+            return Err(StorageError::RestorePointsUnreadable {
+                txid: point.txid,
+                deleted_epoch,
+                cause: cause.into(),
+            });
+        }
+    }
+    Ok(())
 }

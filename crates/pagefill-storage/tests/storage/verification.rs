@@ -1,4 +1,6 @@
-use pagefill_storage::{CompactionGoal, RestoreTarget};
+use std::time::Duration;
+
+use pagefill_storage::{CompactionGoal, RestoreTarget, StorageError, purge_deleted_tenants};
 use pagefill_store::Store;
 
 use crate::support::*;
@@ -94,5 +96,62 @@ async fn page_that_no_layer_holds_fails_verify_restore_and_snapshot() {
         snapshot.run().await.err(),
     ] {
         assert!(error.unwrap().to_string().contains("page 199"));
+    }
+}
+
+/// Asserts that `verify` names each of `keys` while it is missing.
+async fn assert_losses_are_found(owner: &Owner, keys: &[String]) {
+    for key in keys {
+        let bytes = owner.store.get(key, PRIORITY).await.unwrap().unwrap().bytes;
+        let deletion = owner.store.delete(std::slice::from_ref(key), PRIORITY);
+        deletion.await.unwrap();
+        let message = owner.verify().await.expect_err(key).to_string();
+        assert!(message.contains(key), "{key}: {message}");
+        owner.store.put(key, bytes, PRIORITY).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_objects_of_restore_points_and_deleted_tenants_are_named() {
+    let owner = create_layered_tenant().await;
+    owner.compact(CompactionGoal::Snapshot).await;
+    owner.collect_garbage().await;
+    let keys = [
+        owner.list_keys("layers/").await,
+        owner.list_keys("log/00000001-").await,
+    ]
+    .concat();
+    owner.verify().await.unwrap();
+    assert_losses_are_found(&owner, &keys).await;
+
+    owner.delete().await;
+    let result = owner.verify().await;
+    assert!(matches!(result, Err(StorageError::TenantNotFound(_))));
+    assert_losses_are_found(&owner, &keys).await;
+
+    let successor = Owner::import(&owner.store, "app", Pages::generate(512, 10), DAY).await;
+    successor.verify().await.unwrap();
+    assert_losses_are_found(&successor, &keys).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_that_is_purged_during_a_verification_is_skipped() {
+    for poll_count in 1.. {
+        let store = create_slow_store(Duration::from_millis(1));
+        let mut deleted = Owner::import(&store, "app", Pages::generate(512, 300), DAY).await;
+        deleted.commit_small_writes(3).await;
+        deleted.delete().await;
+        let active = Owner::import(&store, "app", Pages::generate(512, 10), DAY).await;
+        // The verification is suspended for the whole purge.
+        let mut verification = Box::pin(active.verify());
+        for _ in 0..poll_count {
+            if let std::task::Poll::Ready(result) = futures::poll!(&mut verification) {
+                assert!(result.is_ok() && poll_count > 3, "{poll_count}: {result:?}");
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        purge_deleted_tenants(&active.log.bucket).await.unwrap();
+        verification.await.unwrap();
     }
 }
