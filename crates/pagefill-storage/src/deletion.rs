@@ -4,7 +4,10 @@
 //! deletes it reads the manifest afterwards, and restores it if it is needed.
 //! `repair_listings` undoes a deletion that arrives later still.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use pagefill_format::{
@@ -284,6 +287,35 @@ async fn cancel_pending_forks(
     Ok(())
 }
 
+/// Deletes the layers that other names have kept only for `purged_forks`, tenants of `bucket`.
+async fn collect_origins(
+    bucket: &TenantBucket,
+    purged_forks: &[DeletedTenant],
+) -> Result<(), StorageError> {
+    let mut origins = BTreeMap::<TenantName, Vec<LayerId>>::new();
+    let points = (purged_forks.iter()).flat_map(|fork| &fork.timeline.restore_points);
+    for layer in points.flat_map(|point| &point.layers) {
+        if let Some(origin) = layer.origin.clone().filter(|name| *name != bucket.tenant) {
+            origins.entry(origin).or_default().push(layer.id);
+        }
+    }
+    let collect_origin = |(name, layer_ids): (TenantName, Vec<LayerId>)| async move {
+        let origin = &TenantBucket::new(&bucket.store, &name);
+        // The owner of an active source collects that tenant's layers.
+        if let Some(manifest) = origin.read_manifest(Priority::Maintenance).await?
+            && layer_ids.iter().any(|id| is_earlier_layer(&manifest, *id))
+        {
+            let released_pins = find_released_pins(origin, &manifest.pins).await;
+            let inventory = Inventory::take(origin, released_pins).await?;
+            collect_earlier_tenants(origin, inventory, |_| {}).await?;
+        }
+        Ok(())
+    };
+    let collections = stream::iter(origins).map(collect_origin);
+    let results: Vec<_> = collections.buffered(PIN_CONCURRENCY).collect().await;
+    results.into_iter().collect()
+}
+
 /// Deletes the objects of all deleted tenants of a name, except for layers that forks use.
 pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, StorageError> {
     finish_deletion(bucket).await?;
@@ -310,13 +342,20 @@ pub async fn purge_deleted_tenants(bucket: &TenantBucket) -> Result<Purge, Stora
     bucket.request_sweep().await?;
     // This comes first, because a purged tenant may hold a pin on the layers of its own name.
     let purged = bucket.update_manifest(drop_deleted).await?;
-    if is_orphaned_undeletion(&purged) {
-        write_tombstone(bucket, &purged.state).await?;
-    }
-    cancel_pending_forks(bucket, &purged).await?;
-    let inventory = Inventory::take(bucket, find_released_pins(bucket, &purged.pins).await).await?;
+    let collect_own_objects = async {
+        if is_orphaned_undeletion(&purged) {
+            write_tombstone(bucket, &purged.state).await?;
+        }
+        cancel_pending_forks(bucket, &purged).await?;
+        let released_pins = find_released_pins(bucket, &purged.pins).await;
+        let inventory = Inventory::take(bucket, released_pins).await?;
+        collect_earlier_tenants(bucket, inventory, |_| {}).await
+    };
+    // A repeat would not know the origins, so another failure does not cancel their collection.
+    let origin_collection = collect_origins(bucket, &manifest.deleted_tenants);
+    let (own_result, origin_result) = tokio::join!(biased; collect_own_objects, origin_collection);
     Ok(Purge {
-        manifest: collect_earlier_tenants(bucket, inventory, |_| {}).await?.0,
+        manifest: origin_result.and(own_result)?.0,
         store: bucket.store.clone(),
         tenant: bucket.tenant.clone(),
     })

@@ -13,6 +13,7 @@ use crate::{
     BackupReport, CreatedTenant, InitialSettings, Layer, LayerStack, Log, OwnerLink, PinBatches,
     RestoreTarget, StorageError, TenantBucket,
     creation::{NameState, finish_creation, prepare_activation, write_reservation},
+    finish_deletion,
     history::History,
     restore::retry_collected,
     restore_plan::RestorePlan,
@@ -123,6 +124,17 @@ async fn prepare_fork(
         .and(stack)
 }
 
+/// Fails if the tenant of `bucket` exists. After success, no earlier activation can be applied.
+async fn check_name_unused(bucket: &TenantBucket) -> Result<(), StorageError> {
+    match bucket.read_settled_manifest(Priority::Commit).await {
+        Ok(_) if !finish_deletion(bucket).await? => {
+            Err(StorageError::TenantExists(bucket.tenant.clone()))
+        }
+        Ok(_) | Err(StorageError::TenantNotFound(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
 /// Creates `tenant` at a restore point of `source`. It shares the source's layers and copies only
 /// the small commits that were still in the log. It has the source's present durability level.
 pub async fn fork_tenant(
@@ -150,7 +162,14 @@ pub async fn fork_tenant_with_settings(
 ) -> Result<CreatedTenant, StorageError> {
     let bucket = &TenantBucket::new(store, tenant);
     let open_source = || Log::open_settled(TenantBucket::new(store, source), Priority::Commit);
-    let (log, name_state) = tokio::try_join!(biased; open_source(), NameState::read(bucket))?;
+    let open_initial_source = async {
+        match open_source().await {
+            // This may be the repeat of a fork that has succeeded.
+            Err(error) => check_name_unused(bucket).await.and(Err(error)),
+            result => result,
+        }
+    };
+    let (log, name_state) = tokio::try_join!(biased; open_initial_source, NameState::read(bucket))?;
     let reserve = async {
         let reservation = write_reservation(bucket, name_state).await?;
         // If this process dies, a sweep deletes its uploads and releases its pins.

@@ -353,3 +353,30 @@ async fn restore_in_place_after_a_bulk_load_copies_only_its_last_commits() {
     let stack = owner.log.lock_head().stack.clone();
     assert!(stack.layers.last().unwrap().descriptor.length < 3 << 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_the_last_fork_deletes_the_layers_of_its_purged_origins() {
+    let mut source = Owner::create(DAY).await;
+    source.commit_small_writes(3).await;
+    let mut fork = source.fork("fork", RestoreTarget::Latest).await.unwrap();
+    fork.commit_small_writes(3).await;
+    let nested_fork = fork.fork("nested", RestoreTarget::Latest).await.unwrap();
+    for owner in [&source, &fork, &nested_fork] {
+        nested_fork.check_backup().await;
+        owner.delete().await;
+        purge_deleted_tenants(&owner.log.bucket).await.unwrap();
+    }
+    assert_eq!(list_keys(&source.store, "/layers/").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_fork_of_a_deleted_source_reports_that_it_exists() {
+    let source = Owner::create(DAY).await;
+    let fork = source.fork("fork", RestoreTarget::Latest).await.unwrap();
+    source.delete().await;
+    let error = source.fork("fork", RestoreTarget::Latest).await.err();
+    assert!(matches!(error, Some(StorageError::TenantExists(_))));
+    fork.seal_deleted().await;
+    let error = source.fork("fork", RestoreTarget::Latest).await.err();
+    assert!(matches!(error, Some(StorageError::TenantNotFound(name)) if name.as_str() == "app"));
+}
