@@ -97,7 +97,7 @@ pub struct NodeOptions {
         long,
         env = "PAGEFILL_RETENTION",
         value_name = "DURATION",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_format::parse_duration
     )]
     pub retention: Option<Duration>,
 
@@ -107,7 +107,7 @@ pub struct NodeOptions {
         env = "PAGEFILL_SNAPSHOT_INTERVAL",
         default_value = "7d",
         value_name = "DURATION",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_format::parse_duration
     )]
     pub snapshot_interval: Duration,
 
@@ -117,7 +117,7 @@ pub struct NodeOptions {
         env = "PAGEFILL_REBALANCE_INTERVAL",
         default_value = "30s",
         value_name = "DURATION",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_format::parse_duration
     )]
     pub rebalance_interval: Duration,
 
@@ -128,7 +128,7 @@ pub struct NodeOptions {
         env = "PAGEFILL_TENANT_IDLE_TIMEOUT",
         default_value = "5m",
         value_name = "DURATION",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_format::parse_duration
     )]
     pub tenant_idle_timeout: Duration,
 
@@ -147,7 +147,7 @@ pub struct NodeOptions {
         env = "PAGEFILL_TRANSACTION_IDLE_TIMEOUT",
         default_value = "5s",
         value_name = "DURATION",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_format::parse_duration
     )]
     pub transaction_idle_timeout: Duration,
 
@@ -235,7 +235,7 @@ fn parse_rate(text: &str) -> Result<f64, &'static str> {
 }
 
 fn parse_takeover_timeout(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+    match pagefill_format::parse_duration(text).map_err(|error| error.to_string())? {
         timeout if timeout > PING_TIMEOUT => Err(format!(
             "the maximum is {PING_TIMEOUT:?}, after which a ping fails"
         )),

@@ -7,6 +7,7 @@ pub mod btree;
 mod counter;
 mod cpu_quota;
 mod division;
+mod duration;
 mod encoder;
 pub mod envelope;
 mod error;
@@ -35,6 +36,7 @@ mod version1;
 pub use counter::{Epoch, Slot, Txid};
 pub use cpu_quota::{CpuQuota, InvalidCpuQuota};
 pub use division::{Divisions, Part};
+pub use duration::parse_duration;
 pub use encoder::LayerEncoder;
 pub use error::FormatError;
 pub use keys::{

@@ -34,7 +34,7 @@ impl FromStr for StatementTimeout {
 
     /// Refuses a number without a unit, which other products read as seconds or as milliseconds.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        (humantime::parse_duration(&text.trim().to_ascii_lowercase()).ok())
+        (crate::parse_duration(&text.trim().to_ascii_lowercase()).ok())
             .and_then(|duration| Self::from_milliseconds(duration.as_millis()))
             .ok_or_else(|| InvalidStatementTimeout(text.to_owned()))
     }

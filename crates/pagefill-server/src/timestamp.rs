@@ -48,7 +48,7 @@ impl FromStr for TimeArgument {
     /// Parses a duration followed by `ago`, or what `parse_timestamp` does.
     fn from_str(text: &str) -> Result<Self> {
         Ok(match text.trim().strip_suffix("ago") {
-            Some(age) => Self::Age(humantime::parse_duration(age.trim())?),
+            Some(age) => Self::Age(pagefill_format::parse_duration(age.trim())?),
             None => Self::Absolute(parse_timestamp(text)?.try_into()?),
         })
     }

@@ -47,7 +47,7 @@ pub struct CopyArgs {
     to_secret_access_key: Option<String>,
 
     /// Keep running, and start a round this often [default: one round]
-    #[arg(long, env = "PAGEFILL_COPY_INTERVAL", value_name = "DURATION")]
+    #[arg(long, env = "PAGEFILL_COPY_INTERVAL", value_name = "DURATION", value_parser = crate::settings::parse_duration)]
     interval: Option<humantime::Duration>,
 
     /// Copy what the bucket has of a replicated tenant, without asking its owner for later commits

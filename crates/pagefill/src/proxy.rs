@@ -37,7 +37,8 @@ pub struct ProxyArgs {
         long,
         env = "PAGEFILL_TIMEOUT",
         default_value = "60s",
-        value_name = "DURATION"
+        value_name = "DURATION",
+        value_parser = crate::settings::parse_duration
     )]
     timeout: humantime::Duration,
 

@@ -38,7 +38,8 @@ pub struct ServeArgs {
         long,
         env = "PAGEFILL_SHUTDOWN_TIMEOUT",
         default_value = "60s",
-        value_name = "DURATION"
+        value_name = "DURATION",
+        value_parser = crate::settings::parse_duration
     )]
     shutdown_timeout: humantime::Duration,
 

@@ -8,10 +8,14 @@ use serde_json::{Value, json};
 use crate::admin_client::AdminOptions;
 use crate::output::print_result;
 
+pub fn parse_duration(text: &str) -> Result<humantime::Duration, humantime::DurationError> {
+    pagefill_format::parse_duration(text).map(Into::into)
+}
+
 #[derive(Args)]
 pub struct SettingsArgs {
     /// Keep restore points and deleted tenants for this long; older ones are deleted
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retention: Option<humantime::Duration>,
 
     #[command(flatten)]

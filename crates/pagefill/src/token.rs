@@ -143,7 +143,7 @@ pub struct TokenArgs {
     read_only: bool,
 
     /// Lifetime, such as `90d` or `1h 30m` [default: no expiry]
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = crate::settings::parse_duration)]
     expires_in: Option<humantime::Duration>,
 
     #[command(flatten)]

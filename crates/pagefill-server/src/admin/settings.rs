@@ -49,7 +49,7 @@ async fn get_settings(request: AdminRequest) -> JsonResult<Settings> {
     request_body = SettingsChange, responses((status = 200, description = "Success", body = Settings)))]
 async fn change_settings(request: AdminRequest<SettingsChange>) -> JsonResult<Settings> {
     let (node, retention) = (request.node, request.body.retention);
-    let duration = humantime::parse_duration(&retention).map_err(|error| {
+    let duration = pagefill_format::parse_duration(&retention).map_err(|error| {
         ApiError::invalid_request(format!("invalid retention {retention:?}: {error}"))
     })?;
     node.settings.set_retention(duration).await?;
