@@ -10,7 +10,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     ops::RangeInclusive,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -268,6 +268,15 @@ impl LocalFile {
         let offset = self.page_size.to_byte_offset(page_number);
         let is_read = read_cached(&handles.pages, handles.is_in_memory, page, offset);
         is_read && expected == Some(compute_nonzero_checksum(page))
+    }
+
+    /// Returns whether the page reads as zeros, as it does after `punch_hole`. It may block.
+    pub fn is_page_zeroed(&self, page_number: PageNumber) -> bool {
+        let mut page = vec![0; self.page_size.get()];
+        let offset = self.page_size.to_byte_offset(page_number);
+        let handles = self.open_handles(false);
+        (handles.and_then(|handles| handles.pages.read_exact_at(&mut page, offset)))
+            .is_ok_and(|()| page.iter().all(|byte| *byte == 0))
     }
 
     /// Returns the pages to give up once `read_page` has failed for `page_number`.

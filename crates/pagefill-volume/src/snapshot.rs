@@ -1,6 +1,6 @@
 //! Reading and committing at one txid.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use pagefill_format::{PageNumber, TenantName, Txid};
 use pagefill_runtime::inline;
@@ -195,9 +195,14 @@ impl Snapshot {
             if !std::mem::replace(&mut has_failed, true) {
                 continue;
             }
-            let tenant = self.volume.get_tenant();
-            tracing::warn!(%tenant, page_number, "a local page is damaged and will be fetched again");
-            metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
+            // An earlier run may have evicted the page after its last sync.
+            let may_be_evicted = self.volume.needs_scrub.load(Relaxed)
+                && self.volume.file.is_page_zeroed(page_number);
+            if !may_be_evicted {
+                let tenant = self.volume.get_tenant();
+                tracing::warn!(%tenant, page_number, "a local page is damaged and will be fetched again");
+                metrics::counter!("pagefill_damaged_local_pages_total").increment(1);
+            }
             let damaged_pages = self.volume.file.find_damaged_pages(page_number);
             (self.volume.state.write().present).remove_range(damaged_pages);
             self.volume.pages_lost.notify_one();
