@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use pagefill_format::btree::{DATABASE_HEADER_BYTES, DatabaseHeader};
-use pagefill_scratch::{TRANSFER_ACCOUNT, VerifiedFile, set_temporary_file_tenant};
+use pagefill_scratch::{VerifiedFile, run_upload_check};
 use pagefill_sql::{StopCondition, is_thread_stopped, run_until_stopped};
 use pagefill_sqlite::{FileError, TemporaryDatabase};
 
@@ -19,6 +19,8 @@ const PROGRESS_INTERVAL: i32 = 10_000;
 pub enum UploadError {
     /// The server's temporary file has failed.
     File(anyhow::Error),
+    /// The files of the checks will fit the limit on temporary files once other files are closed.
+    SpaceBusy(std::io::Error),
     /// The files of a repair exceed the limit on temporary files.
     TooLarge(anyhow::Error),
     Refused(anyhow::Error),
@@ -51,7 +53,6 @@ pub fn check_upload(
     options: CheckOptions,
     should_stop: StopCondition,
 ) -> Result<(), UploadError> {
-    set_temporary_file_tenant(TRANSFER_ACCOUNT.into());
     let check = || {
         check_length(&file)?;
         let is_changed =
@@ -68,11 +69,14 @@ pub fn check_upload(
             false => Ok(()),
         }
     };
-    let result = run_until_stopped(should_stop.clone(), check);
+    let result = run_upload_check(file.get_length(), || {
+        run_until_stopped(should_stop.clone(), check)
+    });
     // Some checks take an error of SQLite's for a property of the schema, so even a success is void.
     if should_stop() {
         return Err(UploadError::Stopped);
     }
+    let result = result.map_err(UploadError::SpaceBusy)?;
     let result = result.unwrap_or_else(|| Err(anyhow!("the checks have run out of memory")));
     result.map_err(|error| match error.downcast_ref() {
         Some(FileError::TemporaryLimit(_)) => UploadError::TooLarge(error),

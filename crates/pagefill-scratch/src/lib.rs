@@ -15,7 +15,7 @@ pub use buffered_file::BufferedFile;
 pub use disk_call::{STALL_TIMEOUT, StallScope};
 pub use probe::{is_directory_writable, measure_write_stall};
 pub use temporary_space::{
-    DataDiskSpace, TRANSFER_ACCOUNT, TemporarySpace, set_temporary_file_tenant,
+    DataDiskSpace, TRANSFER_ACCOUNT, TemporarySpace, run_upload_check, set_temporary_file_tenant,
     set_temporary_size_limit,
 };
 pub use verified_file::{FileReader, VerifiedFile};

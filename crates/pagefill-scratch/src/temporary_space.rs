@@ -3,7 +3,7 @@
 use std::{
     cell::RefCell,
     io,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, OnceLock},
 };
 
 use bytesize::ByteSize;
@@ -15,6 +15,7 @@ type Budget = LazyLock<Arc<ByteBudget<Arc<str>>>>;
 pub const TRANSFER_ACCOUNT: &str = "/transfers";
 /// One file gets this fraction of the limit, so that a runaway sort fails before other statements do.
 const FILE_SHARE_DIVISOR: u64 = 4;
+const TRANSFER_SHARE_CAUSE: &str = "the server's uploads and downloads exceed their share of";
 
 /// One tenant gets half of it: two files, as a cursor has while it is copied.
 static BUDGET: Budget = LazyLock::new(|| ByteBudget::new(u64::MAX));
@@ -25,6 +26,7 @@ static ALLOWED_BYTES: Budget = LazyLock::new(|| ByteBudget::new(u64::MAX));
 
 thread_local! {
     static TENANT: RefCell<Arc<str>> = RefCell::default();
+    static UPLOAD_CHECK: RefCell<Option<Arc<UploadCheck>>> = RefCell::default();
 }
 
 /// Sets the limit, which is absent until then.
@@ -36,6 +38,34 @@ pub fn set_temporary_size_limit(limit: ByteSize) {
 /// Charges the temporary files that this thread creates from now on to `tenant`.
 pub fn set_temporary_file_tenant(tenant: Arc<str>) {
     TENANT.set(tenant);
+    UPLOAD_CHECK.set(None);
+}
+
+/// The files that the checks of one upload create.
+struct UploadCheck {
+    upload_length: u64,
+    /// Counts their bytes, and has no limit.
+    files: Arc<ByteBudget<Arc<str>>>,
+    /// The message of their first `ErrorKind::ResourceBusy`, which SQLite reduces to a result code.
+    busy_message: OnceLock<String>,
+}
+
+/// Runs `check` of an upload of `upload_length` bytes, and charges its files to `TRANSFER_ACCOUNT`.
+/// Fails with `ErrorKind::ResourceBusy`, whatever `check` returns, if a file was refused that will
+/// fit once other files are closed.
+pub fn run_upload_check<T>(upload_length: u64, check: impl FnOnce() -> T) -> io::Result<T> {
+    let state = Arc::new(UploadCheck {
+        upload_length,
+        files: ByteBudget::new(u64::MAX),
+        busy_message: OnceLock::new(),
+    });
+    set_temporary_file_tenant(TRANSFER_ACCOUNT.into());
+    UPLOAD_CHECK.set(Some(state.clone()));
+    let output = check();
+    UPLOAD_CHECK.set(None);
+    (state.busy_message.get()).map_or(Ok(output), |message| {
+        Err(io::Error::new(io::ErrorKind::ResourceBusy, message.clone()))
+    })
 }
 
 /// The bytes of one file that count toward the limit.
@@ -43,12 +73,21 @@ pub struct TemporarySpace {
     reservation: Reservation<Arc<str>>,
     /// Present for the file of an upload or a download.
     transfer_reservation: Option<Reservation<Arc<str>>>,
+    /// Present for a file of an upload's checks, with its part of `UploadCheck::files`.
+    upload_check: Option<(Arc<UploadCheck>, Reservation<Arc<str>>)>,
 }
 
 impl Default for TemporarySpace {
     /// Charges the tenant of this thread.
     fn default() -> Self {
-        Self::new(TENANT.with_borrow(Arc::clone))
+        let upload_check = UPLOAD_CHECK.with_borrow(Clone::clone).map(|check| {
+            let reservation = check.files.create_reservation(TRANSFER_ACCOUNT.into());
+            (check, reservation)
+        });
+        Self {
+            upload_check,
+            ..Self::new(TENANT.with_borrow(Arc::clone))
+        }
     }
 }
 
@@ -57,6 +96,7 @@ impl TemporarySpace {
         Self {
             reservation: BUDGET.create_reservation(tenant),
             transfer_reservation: None,
+            upload_check: None,
         }
     }
 
@@ -68,11 +108,16 @@ impl TemporarySpace {
         }
     }
 
-    /// Fails with `ErrorKind::QuotaExceeded` if `length` would exceed a limit. A transfer fails with
-    /// `ErrorKind::ResourceBusy` instead, if `length` will fit once other files are closed.
+    /// Fails with `ErrorKind::QuotaExceeded` if `length` would exceed a limit. A transfer or its
+    /// check fails with `ErrorKind::ResourceBusy` instead, if `length` will fit once other files are closed.
     pub fn extend_to(&mut self, length: u64) -> io::Result<()> {
         use io::ErrorKind::{QuotaExceeded, ResourceBusy};
         let max_bytes = BUDGET.get_max_bytes(BudgetScope::Server);
+        let fits_alone = self.upload_check.as_mut().is_some_and(|(check, own)| {
+            own.extend_to(length).expect("its budget has no limit");
+            check.upload_length + own.get_tenant_bytes()
+                <= BUDGET.get_max_bytes(BudgetScope::Tenant)
+        });
         let (kind, cause) = if length > max_bytes / FILE_SHARE_DIVISOR {
             (QuotaExceeded, "one temporary file exceeds a quarter of")
         } else if let Some(transfer) = &mut self.transfer_reservation {
@@ -81,20 +126,26 @@ impl TemporarySpace {
                 Err(BudgetScope::Tenant) => {
                     "the tenant's uploads and downloads exceed a quarter of"
                 }
-                _ => "the server's uploads and downloads exceed their share of",
+                _ => TRANSFER_SHARE_CAUSE,
             };
             (ResourceBusy, cause)
         } else {
-            let cause = match self.reservation.extend_to(length) {
+            match self.reservation.extend_to(length) {
                 Ok(()) => return Ok(()),
-                Err(BudgetScope::Tenant) => "the tenant's temporary files exceed half of",
-                Err(BudgetScope::Server) => {
-                    "the server's temporary files exceed, with what is kept for other tenants,"
+                Err(_) if fits_alone => (ResourceBusy, TRANSFER_SHARE_CAUSE),
+                Err(BudgetScope::Tenant) => {
+                    (QuotaExceeded, "the tenant's temporary files exceed half of")
                 }
-            };
-            (QuotaExceeded, cause)
+                Err(BudgetScope::Server) => (
+                    QuotaExceeded,
+                    "the server's temporary files exceed, with what is kept for other tenants,",
+                ),
+            }
         };
         let message = format!("{cause} max-temporary-size {}", ByteSize(max_bytes));
+        if let (ResourceBusy, Some((check, _))) = (kind, &self.upload_check) {
+            _ = check.busy_message.set(message.clone());
+        }
         Err(io::Error::new(kind, message))
     }
 }

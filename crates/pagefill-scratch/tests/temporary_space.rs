@@ -4,7 +4,8 @@ use std::io::ErrorKind::{self, QuotaExceeded, ResourceBusy};
 
 use bytesize::ByteSize;
 use pagefill_scratch::{
-    DataDiskSpace, TemporarySpace, set_temporary_file_tenant, set_temporary_size_limit,
+    DataDiskSpace, TemporarySpace, run_upload_check, set_temporary_file_tenant,
+    set_temporary_size_limit,
 };
 
 fn reserve_transfer(tenant: &str, length: u64) -> Result<TemporarySpace, ErrorKind> {
@@ -30,6 +31,24 @@ fn check_transfers() {
     assert!(TemporarySpace::new("sort".into()).extend_to(400).is_ok());
 }
 
+fn check_files_of_upload_checks() {
+    let _upload = reserve_transfer("a", 300).unwrap();
+    let create_files = |lengths: &[u64]| {
+        let create_file = |length: &u64| {
+            let mut space = TemporarySpace::default();
+            space.extend_to(*length).map(|()| space)
+        };
+        let check = || Result::<Vec<_>, _>::from_iter(lengths.iter().map(create_file)).is_ok();
+        run_upload_check(300, check).map_err(|error| error.kind())
+    };
+    assert_eq!(create_files(&[400, 100]), Ok(true));
+    assert_eq!(create_files(&[400, 101]), Ok(false));
+    let _other_upload = reserve_transfer("b", 300).unwrap();
+    assert_eq!(create_files(&[200]), Ok(true));
+    assert_eq!(create_files(&[100, 101]), Err(ResourceBusy));
+    assert_eq!(create_files(&[401]), Ok(false));
+}
+
 fn check_data_disk_files() {
     set_temporary_file_tenant("large".into());
     let mut files = [(); 4].map(|()| DataDiskSpace::new(10_000));
@@ -49,5 +68,6 @@ fn check_data_disk_files() {
 fn transfers_and_files_on_the_data_disk_have_shares() {
     set_temporary_size_limit(ByteSize(1600));
     check_transfers();
+    check_files_of_upload_checks();
     check_data_disk_files();
 }

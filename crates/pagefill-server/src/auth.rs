@@ -11,9 +11,10 @@ use pagefill_format::TenantName;
 use pagefill_sql::Access;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use utoipa::ToSchema;
 
-use crate::{ApiError, RootKey};
+use crate::{ApiError, ErrorKind, RootKey};
 
 /// The cache of verified tokens is cleared when it reaches this size.
 const MAX_CACHED_TOKEN_COUNT: usize = 65_536;
@@ -53,6 +54,22 @@ struct Keys {
     verifier: RwLock<Arc<Verifier>>,
     /// Every key that the server has read, by its id.
     signing_keys: RwLock<HashMap<u32, RootKey>>,
+    /// Notified after each replacement of `verifier`.
+    replacement: Notify,
+}
+
+impl Keys {
+    fn has_key(&self, key_id: KeyId) -> bool {
+        (self.verifier.read().keys.iter()).any(|(id, _)| *id == key_id)
+    }
+
+    async fn wait_for_removal(&self, key_id: KeyId) {
+        while let replacement = self.replacement.notified()
+            && self.has_key(key_id)
+        {
+            replacement.await;
+        }
+    }
 }
 
 impl Authenticator {
@@ -61,6 +78,7 @@ impl Authenticator {
         Self(Some(Arc::new(Keys {
             signing_keys: HashMap::from([(cluster_key.id.0, key.clone())]).into(),
             verifier: Arc::new(Verifier::new(&[cluster_key])).into(),
+            replacement: Notify::new(),
         })))
     }
 
@@ -75,6 +93,7 @@ impl Authenticator {
     pub(crate) fn replace_keys(&self, cluster_keys: &[ClusterKey]) {
         if let Some(keys) = &self.0 {
             *keys.verifier.write() = Arc::new(Verifier::new(cluster_keys));
+            keys.replacement.notify_waiters();
         }
     }
 
@@ -146,22 +165,51 @@ impl Authenticator {
         })
     }
 
-    /// Checks that `token` grants at least `required` on the admin API.
+    /// Checks that `token` grants at least `required` on the admin API. Returns the key that signed
+    /// it, unless no token is required.
     pub fn authorize_admin(
         &self,
         token: Option<&str>,
         required: Permission,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Option<KeyId>, ApiError> {
         let Some(verifier) = self.get_verifier() else {
-            return Ok(());
+            return Ok(None);
         };
-        let (_, claims) = verifier.verify_token(token, jsonwebtoken::get_current_timestamp())?;
+        let (key_id, claims) =
+            verifier.verify_token(token, jsonwebtoken::get_current_timestamp())?;
         match claims.admin_permission {
-            Some(granted) if granted >= required => Ok(()),
+            Some(granted) if granted >= required => Ok(Some(key_id)),
             Some(_) => Err(create_forbidden_error("the admin token is read-only")),
             None => Err(create_forbidden_error(
                 "the token is not an admin token; create one with `pagefill token --admin`",
             )),
+        }
+    }
+
+    /// Runs an admin request's `change`, and drops it once the key `key_id` is retired, as a
+    /// disconnection of its client does. That also cancels the lease of a request to an owner.
+    pub(crate) async fn run_until_key_retirement<T>(
+        &self,
+        key_id: Option<KeyId>,
+        change: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let (Some(keys), Some(key_id)) = (&self.0, key_id) else {
+            return Ok(change.await);
+        };
+        let format_cause = || format!("the token was signed with key {key_id}, which is retired");
+        if !keys.has_key(key_id) {
+            return Err(ErrorKind::TokenRejected.with_message(format_cause()).into());
+        }
+        tokio::select! {
+            biased;
+            () = keys.wait_for_removal(key_id) => {
+                let message = format!(
+                    "the request was stopped, and may have been applied before that: {}",
+                    format_cause()
+                );
+                Err(ErrorKind::OutcomeUnknown.with_message(message).into())
+            }
+            output = change => Ok(output),
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Reads a request's body within a limit on its size.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use hyper::body::{Frame, SizeHint};
 use tokio::time::timeout;
 
 use crate::ApiError;
@@ -39,6 +42,34 @@ pub(crate) async fn discard_chunks(chunks: &mut BodyDataStream, max_bytes: usize
         }
     };
     _ = timeout(DISCARD_TIMEOUT, discard).await;
+}
+
+/// A body whose unread part goes to `discard_chunks` when it is dropped, without delaying the response.
+pub(crate) struct LingeringBody(pub Body);
+
+impl HttpBody for LingeringBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.0).poll_frame(context)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
+}
+
+impl Drop for LingeringBody {
+    fn drop(&mut self) {
+        if !self.0.is_end_stream() {
+            let mut chunks = std::mem::take(&mut self.0).into_data_stream();
+            tokio::spawn(async move { discard_chunks(&mut chunks, usize::MAX).await });
+        }
+    }
 }
 
 /// Extends `budget` to the length of the body so far, whenever that grows.

@@ -11,6 +11,8 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::request::{AdminRequest, JsonResult, TenantPath};
 use crate::{ApiError, Authenticator, Claims, ErrorKind, Permission};
 
+pub(super) const RELOAD_PATH: &str = "/admin/v1/keys/reload";
+
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Revocation {
@@ -34,7 +36,7 @@ async fn list_keys(request: AdminRequest) -> JsonResult<Vec<KeyStatus>> {
 }
 
 /// Makes every server read its key file again.
-#[utoipa::path(post, path = "/admin/v1/keys/reload",
+#[utoipa::path(post, path = RELOAD_PATH,
     responses((status = 200, description = "Success", body = Vec<KeyStatus>)))]
 async fn reload_keys(request: AdminRequest) -> JsonResult<Vec<KeyStatus>> {
     Ok(Json(request.node.keys.list_keys(true).await?))
@@ -64,7 +66,7 @@ async fn issue_token(
     AdminRequest { node, body, .. }: AdminRequest<TokenRequest>,
 ) -> JsonResult<IssuedToken> {
     let parse_lifetime = |text: String| {
-        humantime::parse_duration(&text).map_err(|error| {
+        pagefill_format::parse_duration(&text).map_err(|error| {
             ApiError::invalid_request(format!("invalid expires_in {text:?}: {error}"))
         })
     };

@@ -73,8 +73,11 @@ async fn require_admin_token(
     let authorize = || authenticator.authorize_admin(get_bearer_token(&parts.headers), required);
     authorize()?;
     let body = read_body(body, MAX_BODY_BYTES, None).await?;
-    authorize()?;
-    Ok(next.run(Request::from_parts(parts, body.into())).await)
+    // A reload may retire the key of its own token, and must still reach every server.
+    let needs_key = !parts.method.is_safe() && parts.uri.path() != credentials::RELOAD_PATH;
+    let key_id = authorize()?.filter(|_| needs_key);
+    let handler = next.run(Request::from_parts(parts, body.into()));
+    (authenticator.run_until_key_retirement(key_id, handler)).await
 }
 
 /// A read-only admin token can read no tenant, and so none of their SQL.
@@ -104,6 +107,35 @@ mod tests {
 
     use super::*;
     use crate::{Claims, RootKey};
+
+    #[tokio::test]
+    async fn change_stops_when_the_key_of_its_token_is_retired() {
+        let [old_key, new_key] = [b"old secret", b"new secret"].map(|s| RootKey::from_secret(s));
+        let claims = Claims {
+            admin_permission: Some(Permission::ReadWrite),
+            ..Claims::default()
+        };
+        let authorization = format!("Bearer {}", old_key.sign_token(&claims).unwrap());
+        for (path, keys, expected_status) in [
+            ("/restore", vec![&new_key, &old_key], 200),
+            ("/restore", vec![&new_key], 500),
+            (credentials::RELOAD_PATH, vec![&new_key], 200),
+        ] {
+            let authenticator = Authenticator::new(&old_key);
+            let keys = Vec::from_iter(keys.iter().map(|key| key.derive_cluster_key()));
+            let middleware = from_fn_with_state(authenticator.clone(), require_admin_token);
+            let handler = async move || {
+                authenticator.replace_keys(&keys);
+                tokio::task::yield_now().await;
+                assert_eq!(expected_status, 200, "the handler ran after the retirement");
+            };
+            let router = Router::new().route(path, post(handler));
+            let request = Request::post(path).header("authorization", &authorization);
+            let request = request.body(Body::empty()).unwrap();
+            let response = router.route_layer(middleware).oneshot(request).await;
+            assert_eq!(response.unwrap().status(), expected_status);
+        }
+    }
 
     #[tokio::test]
     async fn admin_token_is_checked_again_after_the_body() {

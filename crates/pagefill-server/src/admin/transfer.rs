@@ -14,7 +14,7 @@ use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures::stream;
-use pagefill_cluster::Node;
+use pagefill_cluster::{KeyId, Node};
 use pagefill_format::{TenantName, Txid};
 use pagefill_import::{CheckOptions, CheckPolicy, FullTextPolicy, UploadError, check_upload};
 use pagefill_scratch::{TemporarySpace, VerifiedFile};
@@ -31,7 +31,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::request::{AdminRequest, NoFields, TenantPath};
 use super::tenant_fields::TenantFields;
 use super::undo::{Creation, resolve_target};
-use crate::request_body::read_chunk;
+use crate::request_body::{LingeringBody, read_chunk};
 use crate::{ApiError, Authenticator, ErrorKind, Permission, get_bearer_token};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -50,7 +50,7 @@ struct Transfers {
 
 impl Transfers {
     /// A download needs this permission too, since a read-only admin token is for monitoring.
-    fn authorize(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+    fn authorize(&self, headers: &HeaderMap) -> Result<Option<KeyId>, ApiError> {
         (self.authenticator).authorize_admin(get_bearer_token(headers), Permission::ReadWrite)
     }
 
@@ -74,6 +74,7 @@ impl Transfers {
         let result = timeout(max_duration, check).await;
         (result.unwrap_or(Err(UploadError::Stopped))).map_err(|error| match error {
             UploadError::File(error) => report_file_error(error),
+            UploadError::SpaceBusy(error) => ErrorKind::Overloaded.with_message(error).into(),
             UploadError::TooLarge(error) => report_excess_size(error),
             UploadError::Refused(error) => ApiError::invalid_request(format!("{error:#}")),
             UploadError::Stopped => ApiError::invalid_request(format!(
@@ -89,7 +90,8 @@ async fn require_write_token(
     Extension(transfers): Extension<Arc<Transfers>>,
     request: Request,
 ) -> Result<Request, ApiError> {
-    transfers.authorize(request.headers()).map(|()| request)
+    let request = request.map(|body| Body::new(LingeringBody(body)));
+    transfers.authorize(request.headers()).map(|_| request)
 }
 
 pub(super) fn build_router(
@@ -200,7 +202,7 @@ async fn upload_database(
     let job = transfers.upload_jobs.clone().acquire_owned().await;
     let job = Arc::new(job.expect("the semaphore is never closed"));
     // The token may have expired during the upload.
-    transfers.authorize(&headers)?;
+    let key_id = transfers.authorize(&headers)?;
     let policy = CheckPolicy {
         full_text: FullTextPolicy {
             rebuilds_stale: query.rebuild_fts.unwrap_or(false),
@@ -211,16 +213,11 @@ async fn upload_database(
     (transfers.check_file(file.clone(), policy, job.clone())).await?;
     // A rebuilt index may have made the file longer.
     reserve_space(&mut space, file.get_length())?;
-    let txid = node
-        .tenants
-        .import_tenant(
-            &tenant,
-            file,
-            settings,
-            !transfers.authenticator.is_disabled(),
-        )
-        .await?
-        .txid;
+    let authenticator = &transfers.authenticator;
+    let import =
+        (node.tenants).import_tenant(&tenant, file, settings, !authenticator.is_disabled());
+    let import = authenticator.run_until_key_retirement(key_id, import);
+    let txid = import.await??.txid;
     tracing::info!(%tenant, ?settings, "created tenant from an upload");
     Ok((StatusCode::CREATED, Json(Creation { txid })))
 }
