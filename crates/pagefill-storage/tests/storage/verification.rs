@@ -114,6 +114,7 @@ async fn assert_losses_are_found(owner: &Owner, keys: &[String]) {
 #[tokio::test(start_paused = true)]
 async fn lost_objects_of_restore_points_and_deleted_tenants_are_named() {
     let owner = create_layered_tenant().await;
+    owner.compact(CompactionGoal::Tail).await;
     owner.compact(CompactionGoal::Snapshot).await;
     owner.collect_garbage().await;
     let keys = [
