@@ -9,9 +9,9 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
-COPY .cargo .cargo
 COPY crates crates
 COPY tools tools
+COPY tests/clients/rust tests/clients/rust
 RUN cargo build --release --locked --package pagefill
 
 FROM debian:bookworm-slim

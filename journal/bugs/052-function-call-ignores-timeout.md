@@ -38,7 +38,7 @@
   A limit on the work was designed, and not built. It needs the row's position lists, from four more private structures,
   and a replacement of the FTS3 module in each connection, as that module is constant and selects the function.
 - **Fix of both:** SQLite includes a header of the builder's choice, `SQLITE_CUSTOM_INCLUDE`. The macros of
-  `crates/pagefill-sqlite/include/pagefill_interrupts.h` wrap the calls in those loops, and ask the progress handler after
+  `crates/pagefill-amalgamation/include/pagefill_interrupts.h` wrap the calls in those loops, and ask the progress handler after
   about a millisecond of work. That needs no limit and no copy of SQLite's source. If a release renames a wrapped
   function, `fts4_and_json_functions_stop_at_the_timeout` fails.
 - **Tests:** `sandbox::string_functions`, `limits::statement_without_a_loop_is_interrupted`,

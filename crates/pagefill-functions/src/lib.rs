@@ -13,6 +13,7 @@ use std::borrow::Cow;
 use std::ffi::{CStr, c_int};
 use std::sync::Arc;
 
+use pagefill_amalgamation as _;
 use pagefill_runtime::inline;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::limits::Limit;

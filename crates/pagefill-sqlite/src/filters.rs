@@ -1,7 +1,7 @@
 //! Decides the filters of a pass that read a fabricated value, and what their rows count toward a `LIMIT`.
 //!
 //! Such a row may pass, so the next table of a join must see it. It may also fail, so the rows after
-//! it must be read too. `include/pagefill_run_ahead.h` compiles the calls of this module into the
+//! it must be read too. `pagefill_run_ahead.h` compiles the calls of this module into the
 //! statements of run-ahead, and keeps their functions and constraints from failing.
 
 use std::{

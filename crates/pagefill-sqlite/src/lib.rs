@@ -5,7 +5,6 @@
 //! volume as one change. So readers never block the writer, and there is no WAL to capture.
 
 mod auto_vacuum;
-mod build_options;
 mod chain;
 mod database;
 mod dependency;
@@ -33,8 +32,8 @@ mod transaction;
 mod tree_tracker;
 mod verification;
 mod vfs;
+mod view_rowids;
 
-pub use build_options::{check_compile_options, set_view_rowids_enabled};
 pub use database::{
     Connection, Database, DatabaseOptions, Execution, SharedResources, WriteAccess, WriteAdmission,
     WriteGuard, WriteStage,
@@ -45,3 +44,4 @@ pub use pass_scheduler::{Pass, PassScheduler};
 pub use prediction::{Observation, Predictor};
 pub use run_ahead::Workload;
 pub use vfs::{FileError, TemporaryDatabase};
+pub use view_rowids::set_view_rowids_enabled;

@@ -171,10 +171,6 @@ fn hide_variable_values(command: clap::Command) -> clap::Command {
 }
 
 fn main() -> ExitCode {
-    if let Err(error) = pagefill_sqlite::check_compile_options() {
-        eprintln!("error: {error}");
-        return ExitCode::FAILURE;
-    }
     let matches = hide_variable_values(Cli::command()).get_matches();
     let Cli { command, process } =
         Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

@@ -1,8 +1,7 @@
 /*
- * `.cargo/config.toml` makes this file the first that SQLite includes. Cargo does not track these
- * headers: after a change, raise `PAGEFILL_HEADER_REVISION` there, which rebuilds SQLite.
+ * `build.rs` makes this file the first that SQLite includes.
  *
- * Each of their macros wraps some calls of one function, and leaves its definition. It tells them
+ * Each macro of the headers below wraps some calls of one function, and leaves its definition. It tells them
  * apart by the first token of one argument.
  */
 
