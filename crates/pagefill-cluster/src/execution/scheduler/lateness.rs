@@ -14,7 +14,8 @@ const IDLE_GAP: Duration = Duration::from_micros(500);
 /// Beyond this delay, the estimated costs of requests grow with its cube. Short turns leave no worker idle.
 const TARGET_TASK_DELAY: Duration = Duration::from_millis(8);
 /// For each such CPU time of a worker's delay, a turn admits one more request, whatever its estimate.
-const TURN_GROWTH_TIME: Duration = Duration::from_millis(4);
+/// A lower rate starves cheap requests while cold ones make the runtime late (bug 480).
+const TURN_GROWTH_TIME: Duration = Duration::from_millis(1);
 /// The same for a pass of run-ahead. With its store reads, it spans three or more such delays.
 const PASS_GROWTH_TIME: Duration = Duration::from_millis(16);
 /// For each such delay by other processes, a tenant gets its part of a turn once more.
@@ -143,11 +144,19 @@ mod tests {
     }
 
     #[test]
+    fn cheap_requests_keep_1000_grants_a_second_however_late_other_work_makes_the_runtime() {
+        for delay_ms in [10, 16, 25, 40, 100, 250] {
+            let grant_count = count_grants(Resource::Turn, 100, false, [delay_ms, delay_ms]);
+            assert!(grant_count >= delay_ms, "{grant_count} in {delay_ms} ms");
+        }
+    }
+
+    #[test]
     fn late_runtime_has_short_turns_and_each_resource_keeps_a_minimum_rate() {
         // Punctual, late because of other processes, late because of its own work, and very late.
         let latenesses = [[0, 0], [40, 0], [16, 16], [40, 40]];
         for (resource, cost_us, is_urgent, expected_counts) in [
-            (Resource::Turn, 100, false, [20, 1, 5, 11]),
+            (Resource::Turn, 100, false, [20, 1, 17, 41]),
             (Resource::Turn, 100, true, [20, 40, 20, 40]),
             (Resource::Core, 1000, false, [2, 64, 32, 64]),
             (Resource::Core, 50_000, false, [2, 2, 2, 2]),
