@@ -60,7 +60,7 @@ The first rules allowed `OUTCOME_UNKNOWN` only for a request that commits. A ser
 
 The four cases use about 200 s of CPU, and run beside the others. Under that load the history check passed 12 of 12 runs, and 2 of 2 of an earlier form with both on one core. The comparison passed 15 of 15, and the three fault runs of `cargo test` 13 times each.
 
-After the fix of [bug 388](bugs/388-abandoned-write-stalls-other-clients.md), 1 of 12 further runs of the history check failed: a script that had reached its timeout got `SQLITE_INTERRUPT`, since its settlement cancels it. It was not applied. That is the fix's design, so the manual now has it, and both history checks accept it. `TIMEOUT` would be the better code, as the manual lists that one for a retry.
+After the fix of [bug 388](bugs/388-abandoned-write-stalls-other-clients.md), 1 of 12 further runs of the history check failed: a script that had reached its timeout got `SQLITE_INTERRUPT`, since its settlement cancels it. It was not applied. Both history checks accepted that error for a while. They refuse it again, since a cancelled request that has committed nothing now fails whole, with `UNAVAILABLE`.
 
 ## What the checkers had been changed to accept
 

@@ -52,10 +52,9 @@ COMMITS_PER_RECOVERY = 5
 BURST_SIZE = 40
 WEIGHTS = {"autocommit": 30, "transaction": 10, "read": 25, "read_log": 30, "read_transaction": 5}
 # The errors of docs/failover.md that these faults can cause, and those of a lost connection to the proxy.
-# `SQLITE_INTERRUPT` is that of a write which its own settlement has cancelled.
 EXPECTED_ERRORS = (
     UNKNOWN_OUTCOME, "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "STREAM_EXPIRED", "TRANSACTION_ABORTED", "SQLITE_BUSY",
-    "SQLITE_IOERR", "SQLITE_INTERRUPT", "TRANSPORT",
+    "SQLITE_IOERR", "TRANSPORT",
 )  # fmt: skip
 
 

@@ -53,8 +53,6 @@ EXPECTED_ERRORS = (
     "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "TIMEOUT", "STREAM_EXPIRED", "TRANSACTION_", "SQLITE_BUSY",
     "SQLITE_IOERR", "SQLITE_FULL", "SQLITE_ABORT", "TRANSPORT", "HRANA_", "SERVER_ERROR", "CONNECTION",
 )  # fmt: skip
-# The error of a write that its own settlement has cancelled.
-CANCELLED_WRITE_MESSAGE = "the connection to its client was lost"
 STORE_FAULTS = [
     {"kind": "stall", "method": "PUT"}, {"kind": "down"}, {"kind": "lose_reply", "probability": 0.4},
     {"kind": "apply_late", "delay_ms": 2500, "probability": 0.4}, {"kind": "slow", "delay_ms": 700},
@@ -349,7 +347,6 @@ class Run:
         ):
             violations.append("the copy differs from the replay")
         errors = [entry for entry in operations if entry.error and not entry.error.startswith(EXPECTED_ERRORS)]
-        errors = [entry for entry in errors if CANCELLED_WRITE_MESSAGE not in entry.message]
         violations += [f"unexpected error: {entry}" for entry in errors[:3]]
         if OPTIONS.check_mutations and not violations and tenant == "small-bucket":
             for name, history in list_mutations(operations, order).items():

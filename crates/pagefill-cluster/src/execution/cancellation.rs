@@ -23,7 +23,7 @@ pub(crate) enum CancellationCause {
     Operator,
     Drain,
     DeletionOrRestore,
-    /// The request has committed, its client is lost, and other requests wait for its end.
+    /// The request's client is lost or has settled it, and other requests wait for its end.
     LostClient,
 }
 
@@ -42,14 +42,14 @@ impl CancellationCause {
     }
 
     /// Returns the error that replaces the response of a request with `baton` that has committed
-    /// nothing, if its client should repeat it. Drivers then do so on the next owner.
+    /// nothing, if its client should repeat it. After a drain, drivers do so on the next owner.
     pub fn report_repeatable_request(self, baton: &Baton) -> Option<RequestError> {
         let (kind, consequence) = match baton.stream {
             Some(_) => (ErrorKind::StreamExpired, "no transaction is open any more"),
             None => (ErrorKind::Unavailable, "the request can be repeated"),
         };
         let cause = self.get_message();
-        (self == Self::Drain)
+        matches!(self, Self::Drain | Self::LostClient)
             .then(|| kind.with_message(format!("{cause}; nothing was applied, and {consequence}")))
     }
 }

@@ -475,10 +475,27 @@ async fn settlement_of_an_answered_query_restores_only_its_own_baton() {
     assert_eq!(response["results"][0]["type"], "ok", "{response}");
 }
 
+const ENDLESS_QUERY: &str =
+    "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_that_its_settlement_stops_before_a_commit_is_not_applied() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    let mut request = KeyedRequest::new_timed(&cluster, 0, INSERT);
+    let query = serde_json::json!({"type": "execute", "stmt": {"sql": ENDLESS_QUERY}});
+    (request.body["requests"].as_array_mut().unwrap()).insert(0, query);
+    let settle = async {
+        sleep(Duration::from_millis(500)).await;
+        request.send(&cluster, 0, Settle).await
+    };
+    let (first, settlement) = tokio::join!(request.send(&cluster, 0, First), settle);
+    assert!(first.is_err(), "{first:?}");
+    assert_eq!(settlement, Err(ErrorKind::NotApplied));
+    assert_eq!(cluster.count_rows(0).await.unwrap(), 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn settlement_stops_the_statements_after_a_commit() {
-    const ENDLESS_QUERY: &str =
-        "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n";
     let cluster = Cluster::start(1, Durability::Bucket).await;
     let mut request = KeyedRequest::new_timed(&cluster, 0, INSERT);
     let query = serde_json::json!({"type": "execute", "stmt": {"sql": ENDLESS_QUERY}});
