@@ -1,23 +1,27 @@
-"""In the seconds after a rack's loss on 16 busy servers, requests are slow or refused while standbys load.
+"""In the seconds after a rack's loss on 16 busy servers, requests are slow or refused.
 
-Expected: no read of the ongoing traffic fails, and those of the lost tenants meet their target of 500 ms at p99.
+Expected: none of the other tenants' reads fails, and their p99 is under 500 ms. `--lost-tenants` expects that of the
+lost tenants' reads.
 `--control` has a quarter of the requests.
 It needs 32 cores, and `pagefill-bench` in the directory of `PAGEFILL_BINARY`.
 """
 
 import json
 import subprocess
+import sys
 from pathlib import Path
 
 from harness import BINARY, BugFound, Case, Cluster, Resources, run_case
 
 CASES = [
+    Case(bug=480, excluded="It measures rates, and needs a quiet machine"),
     Case(
         bug=480,
+        flags="--lost-tenants",
         expected_failure="expected no failed read",
         intermittent="the delays depend on the speed of the machine",
         excluded="It measures rates, and needs a quiet machine",
-    )
+    ),
 ]
 RESOURCES = Resources(seconds=240, cores=32, memory_gib=48)
 
@@ -34,12 +38,12 @@ def check_reads(cluster: Cluster, is_control: bool) -> str:
     ]  # fmt: skip
     subprocess.run(command, check=True, capture_output=True)
     samples = json.loads((directory / "report.json").read_text())["samples"]
-    reads = [sample for name, values in samples.items() if "tenants' reads" in name for sample in values]
+    group = "lost tenants' reads" if "--lost-tenants" in sys.argv else "other tenants' reads"
+    reads = [sample for name, values in samples.items() if group in name and "before" not in name for sample in values]
     failure_count = sum(sample["outcome"] != "Correct" for sample in reads)
-    lost_samples = [values for name, values in samples.items() if "lost tenants' reads" in name]
-    latencies = sorted(sample["latency_ms"] for values in lost_samples for sample in values)
+    latencies = sorted(sample["latency_ms"] for sample in reads)
     p99_ms = latencies[len(latencies) * 99 // 100]
-    summary = f"{failure_count} of {len(reads)} reads failed, and the lost tenants' p99 was {p99_ms:.0f} ms"
+    summary = f"{failure_count} of {len(reads)} {group} failed, and their p99 was {p99_ms:.0f} ms"
     if failure_count or p99_ms > 500:
         raise BugFound(f"expected no failed read and a p99 of 500 ms; {summary}")
     return summary
