@@ -16,9 +16,10 @@
 - **Cause:** an open in a burst takes 20 s or more, mostly in the store client's queue. The failures that were inspected are not timeouts of store calls. They are the router's 15 s (`no server took a request`) and the takeover's 12 s (`cannot take over tenant`).
 - **Narrowed:** a lookup of the owner that yields a first or later epoch no longer counts toward the router's 15 s, up to 60 s in all, as in [bug 169](169-handover-outlasts-routing-timeout.md).
 - **Tried without effect:** the same for the first route that a read receives.
-- **Not tried:** leaving queue time out of the takeover's 12 s. Why the remaining reads need another round was not diagnosed.
+- **Narrowed again:** a seal may take 60 s in place of 12 s while its tenant has a store call queued or in flight, and none of the seal's has failed. In seeds 0 to 23, failed requests fell from 27 to 17. Extending it only while the store throttles gave the same 17, but did not help on a store that is only slow.
+- **Not diagnosed:** why the remaining requests need another round.
 - **Test:** `request_is_routed_again_after_an_open_that_outlasts_the_routing_timeout` in `crates/pagefill-cluster/tests/slow_open.rs`.
-- **Expected failure:** `expected_failure_of_bug_184_first_request_fails_while_its_tenant_opens`, in the same file and in virtual time. It shows the takeover's timeout with a fixed delay, because the seeds in which a burst has a failure change with the code.
+- **Expected failure:** `expected_failure_of_bug_184_first_request_fails_while_its_tenant_opens`, in the same file and in virtual time. It shows the router's timeout with a fixed delay, because the seeds in which a burst has a failure change with the code.
 - **Cost:** a request can take longer to fail. With 6 s for every store request, a first read failed after 108 s in place of 60 s.
 
 `pagefill-sim run --profile open-burst --count 12`, with `--first-seed` 0 and 12. The constants of bug 203's fix were chosen on the first 12 seeds.

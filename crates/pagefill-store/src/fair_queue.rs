@@ -160,6 +160,10 @@ impl FairQueue {
         flow.stalled_since.into_iter().chain(throttled_since).min()
     }
 
+    pub fn has_flow(&self, flow_id: u64) -> bool {
+        self.flows.contains_key(&flow_id)
+    }
+
     pub fn has_flow_window(&self, flow_id: u64) -> bool {
         (self.flows.get(&flow_id)).is_some_and(|flow| flow.window.is_some())
     }

@@ -461,6 +461,13 @@ impl Scheduler {
         self.0.lock().get_queue(lane).is_flow_slow(flow_id)
     }
 
+    pub fn has_foreground_request(&self, flow_id: u64) -> bool {
+        let state = self.0.lock();
+        [Lane::Read, Lane::Write, Lane::List]
+            .into_iter()
+            .any(|lane| state.get_queue(lane).has_flow(flow_id))
+    }
+
     pub fn is_link_scarce(&self) -> bool {
         let state = self.0.lock();
         state.congestion.is_recovering() && state.misses.has_had_queue()

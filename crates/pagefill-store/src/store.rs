@@ -207,6 +207,11 @@ impl Store {
         (self.client.scheduler).set_fill_rank(compute_flow_id(key), rank);
     }
 
+    /// Returns whether a foreground call for the tenant of `key` is queued or in flight.
+    pub fn has_foreground_request(&self, key: &str) -> bool {
+        (self.client.scheduler).has_foreground_request(compute_flow_id(key))
+    }
+
     /// Returns the bytes that `Maintenance` and `Fill` reads may now have in flight.
     pub fn get_background_window_bytes(&self) -> u64 {
         self.client.scheduler.get_background_window_bytes()

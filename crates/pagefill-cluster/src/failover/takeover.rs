@@ -24,7 +24,7 @@ use crate::{
     placement::{GroupPeers, Load, domains::is_same_rack},
     process::Process,
     replication::{Replication, group::Takeover, replica::Replica},
-    routing::{Router, routes::RouteTable},
+    routing::{Router, rounds::MAX_ROUTING_TIMEOUT, routes::RouteTable},
 };
 
 const MAX_RECENT_FAILOVER_COUNT: usize = 100;
@@ -143,7 +143,15 @@ impl Takeovers {
             if status.is_tail_missing && started_at.elapsed() >= MISSING_TAIL_TIMEOUT {
                 return Err(replica.report_missing_tail());
             }
-            if started_at.elapsed() >= SEAL_TIMEOUT {
+            // Each store call of a seal has its own timeout, which does not run in the client's queue.
+            let is_store_call_pending = !replica.has_store_error()
+                && (self.process.store)
+                    .has_foreground_request(&replica.log.bucket.format_key("log"));
+            let seal_timeout = match is_store_call_pending {
+                true => MAX_ROUTING_TIMEOUT,
+                false => SEAL_TIMEOUT,
+            };
+            if started_at.elapsed() >= seal_timeout {
                 return Err(replica.report_seal_timeout());
             }
             _ = timeout(MISSING_TAIL_TIMEOUT, role_changed).await;

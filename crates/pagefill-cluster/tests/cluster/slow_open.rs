@@ -41,10 +41,9 @@ async fn expected_failure_of_bug_184_first_request_fails_while_its_tenant_opens(
     let cluster = restart_with_store_delay(Duration::from_secs(8)).await;
     let result = cluster.execute(0, "INSERT INTO item VALUES (1)").await;
     let error = result.expect_err("bug 184 is fixed; make this test require success");
+    // The takeover must not time out while its store calls succeed.
     assert!(
-        error
-            .message
-            .starts_with("cannot take over tenant app in 12s"),
+        error.message.starts_with("no server took a request"),
         "{error}"
     );
     cluster.set_store_delay(0, Duration::ZERO);
