@@ -1,9 +1,8 @@
-# Bug 487: a dump with a violated `CHECK` constraint did not load
+# Bug 487: a dump with a violated `CHECK` constraint does not load
 
-- **Status:** fixed.
+- **Status:** open. A fix was tried and undone.
 - **Found by:** a model-run check of the operator's tools.
-- **Symptom:** `SQLITE_CONSTRAINT_CHECK` for a row that was imported, or written under `PRAGMA ignore_check_constraints`.
-- **Cause:** a dump turned off only foreign keys.
-- **Fix:** if a table has a `CHECK`, the dump sets that pragma, and resets it before its `COMMIT`.
-- **Limit:** no pragma turns off `NOT NULL` or a `STRICT` type. A row that violates one, after an edit of the source's schema table, still fails the load with an error.
-- **Tests:** `tests/cases/sql/dump_with_violated_check_does_not_load.py`; `dump_loads_a_row_that_violates_a_check_and_enforces_the_check_afterwards` in `pagefill-sql`.
+- **Symptom:** `SQLITE_CONSTRAINT_CHECK` for a row that was imported, or written under `PRAGMA ignore_check_constraints`. Set that pragma before the load.
+- **Cause:** a dump turns off only foreign keys, like SQLite's own.
+- **Tried:** `38987461` set the pragma in each dump with a `CHECK`. That caused [bug 521](521-failed-dump-load-disables-checks.md), which is worse. Setting it only for a table with a violation needs a second pass over its rows.
+- **Test:** `tests/cases/sql/dump_with_violated_check_does_not_load.py`, an expected failure.

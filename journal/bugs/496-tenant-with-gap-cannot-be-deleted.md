@@ -1,11 +1,9 @@
-# Bug 496: a tenant with a gap in its log could not be deleted
+# Bug 496: a tenant with a gap in its log cannot be deleted
 
-- **Status:** fixed.
+- **Status:** open. A fix was tried and undone, as it could lose data.
 - **Found by:** a model-run check of the fixes for lost log records.
-- **Symptom:** `delete` failed with the gap, so the tenant could not be purged, and its name could not be used for a restored state.
+- **Symptom:** `delete` fails with the gap, so the tenant cannot be purged, and its name cannot be used for a restored state. `fork --txid` gives that state under another name.
 - **Cause:** a deletion is a seal, which needs an owner, and its tombstone needs the whole log.
-- **Fix:** if the bucket proves a gap, a deletion that has failed writes the tombstone without a seal. Nothing in the bucket then fences an owner, so every registered server must confirm the manifest before and after. The name's next tenant starts 1,000 epochs later. The retained timeline ends after the last known record, so `undelete` fails until the lost ones are back, and never gives an older state. An entry in `history` lets `copy` follow the deletion; without it, the name failed every later round as diverged.
-- **Test:** `recovery::tenant_with_a_lost_record_is_deleted_and_undeleted_only_with_that_record`, and `tests/cases/backup/tenant_with_lost_records_cannot_be_deleted.py`.
-- **Cost:** a deletion that fails with `UNAVAILABLE` reads the log, for at most 5 s.
-- **Limits:** a copy that lacks the lost records fails for that name until the deleted tenant is purged or expires. An owner that is cut off from all servers for so long that its member record is gone goes on serving the deleted tenant, until it reads the manifest.
-- **Rejected:** a restore in place across the gap. An owner that the bucket no longer shows could go on acknowledging writes to the same tenant. `fork --txid`, a deletion and a fork back give the same state.
+- **Tried:** `68efbf2e` wrote the tombstone without a seal once every server had confirmed the manifest, and started the name's next tenant 1,000 epochs later. `undelete` was to fail until the lost records were back. It caused [bug 518](518-undelete-after-gap-loses-commits.md) and [bug 519](519-previous-release-undeletes-gap.md). A safe form needs a manifest version that `0059abb1` refuses, and must keep the group's logs.
+- **Rejected:** a restore in place across the gap. An owner that the bucket no longer shows could go on acknowledging writes to the same tenant.
+- **Test:** `tests/cases/backup/tenant_with_lost_records_cannot_be_deleted.py`, an expected failure.

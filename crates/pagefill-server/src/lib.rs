@@ -107,7 +107,7 @@ impl AppState {
                 (&self.backend.upstream, Baton::decode(baton))
             {
                 let (backend, tenant) = (backend.clone(), tenant.clone());
-                tokio::spawn(async move { backend.send_heartbeat(&tenant, baton, false).await });
+                tokio::spawn(async move { backend.send_heartbeat(&tenant, baton, true).await });
             }
         };
         self.http_drain

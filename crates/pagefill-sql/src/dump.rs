@@ -191,14 +191,6 @@ impl Executor {
             Ok(objects.collect::<Result<_, _>>()?)
         })?;
         objects.iter().try_for_each(|(name, ..)| check_name(name))?;
-        // A row can violate a CHECK constraint if it was written under this pragma.
-        let has_check_constraint = objects.iter().any(|(_, sql, stage)| {
-            *stage == TABLE_STAGE
-                && split_tokens(sql).any(|token| is_any_keyword(token, &["CHECK"]))
-        });
-        if has_check_constraint {
-            writer.write_line("PRAGMA ignore_check_constraints=ON;");
-        }
         let mut shadow_tables = BTreeSet::new();
         let mut virtual_tables = Vec::new();
         for (name, sql, _) in objects
@@ -258,9 +250,6 @@ impl Executor {
         if objects.iter().any(|(name, ..)| name == "sqlite_stat1") {
             // The connection that loads the dump would not read the statistics otherwise.
             writer.write_line("ANALYZE sqlite_schema;");
-        }
-        if has_check_constraint {
-            writer.write_line("PRAGMA ignore_check_constraints=OFF;");
         }
         writer.write_line("COMMIT;");
         Ok(())

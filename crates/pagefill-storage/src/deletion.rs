@@ -117,14 +117,6 @@ pub(crate) async fn write_tombstone(
         apply_deletion(manifest, state, &bucket.store);
         Ok(())
     };
-    store_tombstone(bucket, clear_manifest).await
-}
-
-/// `clear_manifest` makes a tombstone, or fails with `Superseded` if there is nothing to do.
-pub(crate) async fn store_tombstone(
-    bucket: &TenantBucket,
-    clear_manifest: impl Fn(&mut Manifest) -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
     match bucket.update_manifest(clear_manifest).await {
         Ok(tombstone) => {
             let unregister = unregister_tenant(bucket, &tombstone);

@@ -43,10 +43,6 @@ pub enum StorageError {
         "log record {key} is missing although later records or a server show that it was stored; the log is readable up to txid {txid}"
     )]
     LogGap { key: String, txid: Txid },
-    #[error(
-        "the owner of tenant {0} has compacted its lost log records meanwhile; repeat the request"
-    )]
-    LogGapCompacted(TenantName),
     #[error("manifest {key} is missing although other objects show that it was written")]
     ManifestMissing { key: String },
     #[error("no deleted tenant {tenant} is retained{}", epoch.map(|epoch| format!(" with epoch {epoch}")).unwrap_or_default())]

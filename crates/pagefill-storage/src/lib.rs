@@ -9,7 +9,6 @@ mod compaction;
 mod copy;
 mod creation;
 mod cutover_record;
-mod damaged_log;
 mod deletion;
 mod error;
 mod fork;
@@ -56,7 +55,6 @@ pub use cutover_record::{
     TokenRegistration, is_created_by_cutover, read_token_registration, register_cutover_token,
     undo_activation, undo_cutover,
 };
-pub use damaged_log::DamagedLog;
 pub use deletion::{Purge, finish_deletion, purge_deleted_tenants, sweep_deleted_tenant};
 pub use error::StorageError;
 pub use fork::{fork_tenant, fork_tenant_with_settings};

@@ -36,10 +36,9 @@ use pagefill_format::{
 };
 use pagefill_store::{CreateOutcome, Priority, Version};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
 use self::lost_records::LogListing;
-pub(crate) use self::lost_records::parse_proof_position;
 pub use self::{
     head::{IdempotencyLookup, LogHead},
     known_end::KnownEnd,
@@ -53,6 +52,8 @@ use crate::{
     clock_leads::ClockLead,
 };
 
+/// A record waits at most this long for the host's clock lead to be stored.
+const MAX_CLOCK_LEAD_WAIT: Duration = Duration::from_millis(500);
 /// The least time between the commit of a manifest and the deletion of anything that it released.
 pub const COLLECTION_GRACE: Duration = Duration::from_secs(5);
 const MAX_WINDOW: u64 = 128;
@@ -541,15 +542,22 @@ impl Log {
         }
     }
 
-    async fn store_clock_lead(&self, priority: Priority) -> Result<(), StorageError> {
-        let store = &self.bucket.store;
-        if let Some(lead) = ClockLead::measure(store)
-            && !(self.stored_clock_lead.lock()).is_some_and(|stored| stored.covers(lead))
-        {
-            Box::pin(lead.store(store, priority)).await?;
-            *self.stored_clock_lead.lock() = Some(lead);
+    /// A failure fails no record. The next period's record stores the lead again.
+    async fn store_clock_lead(&self, priority: Priority) {
+        let Some(lead) = ClockLead::measure(&self.bucket.store) else {
+            return;
+        };
+        match &mut *self.stored_clock_lead.lock() {
+            Some(stored) if stored.covers(lead) => return,
+            stored => *stored = Some(lead),
         }
-        Ok(())
+        let store = self.bucket.store.clone();
+        let put = tokio::spawn(async move {
+            if let Err(error) = lead.store(&store, priority).await {
+                tracing::warn!(%error, "cannot store the lead of this host's clock");
+            }
+        });
+        _ = timeout(MAX_CLOCK_LEAD_WAIT, put).await;
     }
 
     /// Creates the record at `position`. Returns the record that was there instead, if any.
@@ -574,8 +582,7 @@ impl Log {
                     .map_err(report_corruption(&key)),
             }
         });
-        let (other, stored) = tokio::join!(biased; create, self.store_clock_lead(priority));
-        stored.and(other)
+        tokio::join!(biased; create, self.store_clock_lead(priority)).0
     }
 
     /// Creates `record`, whose encoding is `bytes`, at `position` if that slot is free, and moves the

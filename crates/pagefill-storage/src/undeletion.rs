@@ -62,9 +62,7 @@ pub async fn undelete_tenant(
         let plan = RestorePlan::new(history.clone(), RestoreTarget::Latest);
         let (plan, _) = tokio::try_join!(biased; plan, bucket.update_manifest(mark_reservation))?;
         let state = plan.merge_commits(bucket, first_epoch).await?;
-        // It is after the timeline's txid if the log had lost a record at the deletion.
-        let txid = state.txid;
-        state.upload(txid).await
+        state.upload(history.timeline.txid).await
     };
     // While the entry exists it retains its last restore point and the log after it.
     let adopt_timeline = |manifest: &mut Manifest| {
@@ -83,7 +81,7 @@ pub async fn undelete_tenant(
         manifest.size_quota_bytes = deleted.size_quota_bytes;
         manifest.restore_points = deleted.timeline.restore_points;
         let discontinuity = Discontinuity {
-            source_txid: manifest.state.txid,
+            source_txid: deleted.timeline.txid,
             previous_end: deleted.timeline.end,
         };
         record_discontinuity(manifest, discontinuity);

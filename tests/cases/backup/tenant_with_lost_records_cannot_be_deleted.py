@@ -1,7 +1,7 @@
 """A tenant whose log has lost its last records cannot be deleted, so its name cannot be used for a restored state.
 
 Three servers crash after five commits, the store loses the last two records, and the servers restart on their own
-disks. Expected (docs/undo.md): `fork --txid`, a deletion and a fork back give the last state before the gap under the
+disks. Expected: `fork --txid`, a deletion and a fork back give the last state before the gap under the
 same name, and an earlier copy then follows. `--control` loses no record.
 """
 
@@ -12,7 +12,7 @@ from support.processes import kill_servers
 from support.store import delete_object, list_log_keys
 from support.tenant import start_group, try_statement
 
-CASES = [Case(bug=496)]
+CASES = [Case(bug=496, expected_failure="expected the deletion to succeed")]
 COUNT_SQL = "SELECT count(*) FROM t"
 
 

@@ -10,7 +10,7 @@ import subprocess
 from harness import BINARY, BugFound, Case, Cluster, run_case
 from support.cluster import start_cluster
 
-CASES = [Case(bug=487)]
+CASES = [Case(bug=487, expected_failure="SQLITE_CONSTRAINT")]
 
 
 def check_load(cluster: Cluster, is_control: bool) -> str:

@@ -102,7 +102,7 @@ impl TenantCommands {
     }
 
     /// Makes `servers` read the manifest, and adds those that did to `confirmed`. An error names one that did not.
-    pub(super) async fn send_manifest_notices(
+    async fn send_manifest_notices(
         &self,
         tenant: &TenantName,
         servers: &[NodeIdentity],

@@ -12,7 +12,7 @@ use derive_new::new;
 use futures::future::join_all;
 use pagefill_format::{Epoch, TenantName, Txid};
 use pagefill_storage::{
-    DamagedLog, PinBatches, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
+    PinBatches, RestorePointListing, RestoreTarget, StorageError, TenantBucket,
     create_empty_tenant, finish_deletion, list_restore_points, purge_deleted_tenants,
     undelete_tenant,
 };
@@ -30,8 +30,6 @@ use crate::{
 
 /// A purge waits no longer for a server to delete its files. Its periodic check deletes them then.
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A deletion that has failed reads the log for at most this long, since the store may be down.
-const GAP_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(new)]
 #[new(visibility = "pub(crate)")]
@@ -53,55 +51,21 @@ impl TenantCommands {
     }
 
     pub async fn delete_tenant(&self, tenant: &TenantName) -> Result<(), RequestError> {
-        let Err(error) = self
+        match self
             .router
             .route_to_owner(tenant, TenantRequest::Delete)
             .await
-        else {
-            return Ok(());
-        };
-        let bucket = TenantBucket::new(&self.process.store, tenant);
-        match error.kind {
+        {
             // An attempt whose reply was lost has succeeded if the tenant is gone.
-            // Its owner may have failed before it wrote the tombstone.
-            ErrorKind::OutcomeUnknown => match finish_deletion(&bucket).await {
-                Ok(true) => return Ok(()),
-                Err(StorageError::LogGap { .. }) => {}
-                _ => return Err(error),
-            },
-            ErrorKind::Unavailable => {}
-            _ => return Err(error),
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
+                // Its owner may have failed before it wrote the tombstone.
+                match finish_deletion(&TenantBucket::new(&self.process.store, tenant)).await {
+                    Ok(true) => Ok(()),
+                    _ => Err(error),
+                }
+            }
+            result => result.map(drop),
         }
-        match timeout(GAP_SEARCH_TIMEOUT, DamagedLog::find(&bucket)).await {
-            Ok(Ok(Some(log))) => self.delete_damaged_tenant(tenant, &log, error.kind).await,
-            _ => Err(error),
-        }
-    }
-
-    /// No seal can fence the owner of a damaged log, so every server must confirm the tombstone.
-    /// A failure that precedes the tombstone has `initial_kind`.
-    async fn delete_damaged_tenant(
-        &self,
-        tenant: &TenantName,
-        log: &DamagedLog,
-        initial_kind: ErrorKind,
-    ) -> Result<(), RequestError> {
-        let notify_members = async || {
-            let members =
-                (self.registry.read_members().await).map_err(|error| error.to_string())?;
-            (self.send_manifest_notices(tenant, &members, &mut Vec::new())).await
-        };
-        let report_failure = |kind: ErrorKind, cause| {
-            kind.with_message(format!(
-                "the log of tenant {tenant} has lost a record, so its deletion needs every server: {cause}"
-            ))
-        };
-        (notify_members().await).map_err(|cause| report_failure(initial_kind, cause))?;
-        let delete = async {
-            (log.delete_tenant().await).map_err(|error| error.to_string())?;
-            notify_members().await
-        };
-        (delete.await).map_err(|cause| report_failure(ErrorKind::OutcomeUnknown, cause))
     }
 
     pub async fn run_operation(

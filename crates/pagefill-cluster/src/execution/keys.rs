@@ -450,6 +450,9 @@ impl Executor {
                     outcome
                 }
                 Decision::Wait => {
+                    let _waiting_copy = (self.find_running_copy(owner, name))
+                        .filter(|_| key.copy.kind != CopyKind::Settle)
+                        .map(|running| running.register_waiting_copy());
                     tokio::select! {
                         biased;
                         () = owner.stepped_down.cancelled() => return Err(GateError::SteppedDown),

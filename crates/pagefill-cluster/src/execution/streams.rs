@@ -95,7 +95,6 @@ struct Stream {
     client: Option<StreamClient>,
     /// Whether its client has already used the baton, for a read that got no response.
     is_restored: bool,
-    idle_timeout: Duration,
     expires_at: Instant,
 }
 
@@ -163,7 +162,6 @@ impl Streams {
             response: None,
             client: None,
             is_restored: true,
-            idle_timeout: STREAM_IDLE_TIMEOUT,
             expires_at: Instant::now() + STREAM_IDLE_TIMEOUT,
         };
         self.suspended.lock().insert(stream_id, stream);
@@ -292,9 +290,6 @@ impl Streams {
     }
 
     /// Returns false if the stream has expired, or a request has used its baton.
-    ///
-    /// If the stream's client sends no heartbeats, this one is from a stopping server that has delayed
-    /// that client, and it restarts the idle timeout.
     pub fn record_heartbeat(&self, stream_id: RequestId) -> bool {
         let mut streams = self.suspended.lock();
         let Some(stream) = streams.get_mut(&stream_id) else {
@@ -302,9 +297,6 @@ impl Streams {
         };
         if let Some(client) = &mut stream.client {
             client.heard_at = Instant::now();
-            if client.heartbeat_timeout.is_none() {
-                stream.expires_at = client.heard_at + stream.idle_timeout;
-            }
         }
         true
     }
@@ -386,7 +378,6 @@ impl Streams {
                 ..client
             }),
             is_restored: false,
-            idle_timeout: timeout,
             expires_at: Instant::now() + timeout,
         };
         let holds_write_lock = stream.connection.holds_write_lock();

@@ -156,6 +156,7 @@ impl LeaseTable {
             registration: Mutex::default(),
             renewed_key_deadline: Mutex::default(),
             must_stop_write: false.into(),
+            waiting_copies: Arc::default(),
         })
     }
 
@@ -227,6 +228,8 @@ pub(crate) struct RequestLease {
     renewed_key_deadline: Mutex<Duration>,
     /// Applies to the run of `registration`.
     must_stop_write: AtomicBool,
+    /// Each repetition of the request that waits for its run holds a strong reference.
+    waiting_copies: Arc<()>,
 }
 
 impl Drop for RequestLease {

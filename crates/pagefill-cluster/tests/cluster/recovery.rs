@@ -390,55 +390,6 @@ async fn reported_loss_of_a_last_record_outlives_every_disk_until_the_record_ret
 }
 
 #[tokio::test(start_paused = true)]
-async fn tenant_with_a_lost_record_is_deleted_and_undeleted_only_with_that_record() {
-    for (has_owner, is_purged) in [(false, false), (false, true), (true, false)] {
-        let mut cluster = Cluster::start(3, Durability::Bucket).await;
-        let [owner, ..] = cluster.get_group(0).await;
-        for _ in 0..3 {
-            cluster.insert_rows(owner, 1).await;
-        }
-        let row_count = cluster.count_rows(owner).await.unwrap();
-        let (bucket, keys) = (
-            cluster.network.bucket.clone(),
-            cluster.list_keys("/app/log/").await,
-        );
-        let lost_key = &keys[keys.len() - 2];
-        let lost_record = bucket.get(lost_key).await.unwrap().bytes().await.unwrap();
-        bucket.delete(lost_key).await.unwrap();
-        if !has_owner {
-            cluster.crash_servers(&[0, 1, 2]);
-            for index in 0..3 {
-                cluster.start_server(index, None).await;
-            }
-            sleep(SETTLING_TIME).await;
-        }
-        let (commands, tenant) = (&cluster.get_node(0).tenants, &cluster.tenant);
-        commands.delete_tenant(tenant).await.unwrap();
-        for index in 0..3 {
-            let error = cluster.count_rows(index).await.unwrap_err();
-            assert!(error.message.contains("does not exist"), "{error}");
-        }
-        sleep(SETTLING_TIME).await;
-        let error = commands.undelete_tenant(tenant, None).await.unwrap_err();
-        assert!(error.message.contains(lost_key.as_ref()), "{error}");
-        if is_purged {
-            commands.purge_tenant(tenant).await.unwrap();
-            assert_eq!(cluster.list_keys(keys[keys.len() - 1].as_ref()).await, []);
-            commands.create_tenant(tenant).await.unwrap();
-            cluster
-                .execute(0, "CREATE TABLE item(value)")
-                .await
-                .unwrap();
-            assert_eq!(cluster.count_rows(0).await.unwrap(), 0);
-        } else {
-            bucket.put(lost_key, lost_record.into()).await.unwrap();
-            commands.undelete_tenant(tenant, None).await.unwrap();
-            assert_eq!(cluster.count_rows(0).await.unwrap(), row_count);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn process_that_was_slow_to_start_does_not_replace_the_mark_of_a_later_one() {
     let mut cluster = Cluster::start(3, Durability::Replicated).await;
     cluster.crash_servers(&[0]);

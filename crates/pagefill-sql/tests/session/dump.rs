@@ -185,21 +185,3 @@ fn dump_keeps_its_text_encoding_and_loads_only_into_a_tenant_with_it() {
         }
     }
 }
-
-#[test]
-fn dump_loads_a_row_that_violates_a_check_and_enforces_the_check_afterwards() {
-    let script = "CREATE TABLE t (a check (a > 0)); PRAGMA ignore_check_constraints = ON;
-        INSERT INTO t VALUES (-1)";
-    let dump = read_dump(&mut create_database("UTF-8", script).open_session()).unwrap();
-    for copy in load_dump(&dump) {
-        assert_eq!(
-            query_text(&mut copy.open_session(), "SELECT concat(a) FROM t"),
-            "-1"
-        );
-    }
-    let copy = create_database("UTF-8", "");
-    let mut session = copy.open_session();
-    run_script(&mut session, &dump);
-    let error = run_sql(&mut session, "INSERT INTO t VALUES (-2)").unwrap_err();
-    assert!(error.message.contains("CHECK constraint failed"));
-}

@@ -4,8 +4,6 @@ use pagefill_format::{
     EpochEnd, LogState, MAX_HISTORY_LENGTH, Manifest, Position, Slot, TenantLifecycle,
 };
 
-use crate::damaged_log::is_unsealed_end;
-
 /// More than the number of epochs through which a source passes between two rounds.
 const EPOCH_OFFSET: u64 = 100_000;
 
@@ -77,13 +75,7 @@ pub(super) fn is_continuation(next: &LogState, copied: &LogState) -> bool {
         }
         None => false,
     };
-    // The source has deleted the tenant, in an epoch that the copy knows and that it could not read to its end.
-    let is_deleted_unsealed = next.history.iter().any(|end| {
-        is_unsealed_end(end)
-            && end.seal_position.epoch > epoch
-            && (copied.history.iter()).any(|known| known.mark.epoch_nonce == end.mark.epoch_nonce)
-    });
-    (has_passed || is_deleted_unsealed) && next.position >= copied.position
+    has_passed && next.position >= copied.position
 }
 
 /// Returns the position of the record after the one at `position`, if `state` tells.

@@ -21,12 +21,6 @@ const READ_CONCURRENCY: usize = 16;
 /// The records of `Log::store_proof` have slots from this one on, which no owner reaches.
 const FIRST_PROOF_SLOT: u64 = 900_000_000_000;
 
-/// Returns the end that a record of `Log::store_proof` at `position` proves, or `None` for another record.
-pub(crate) fn parse_proof_position(position: Position) -> Option<Position> {
-    let slot = position.slot.checked_sub(FIRST_PROOF_SLOT)?;
-    Some(Position { slot, ..position })
-}
-
 /// How far the log is known to reach.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Proofs {
@@ -188,7 +182,7 @@ impl<'a> LogListing<'a> {
     /// Returns whether the listing has no record at or after `position`, except those of `Log::store_proof`.
     pub async fn ends_before(&mut self, position: Position) -> Result<bool, StorageError> {
         let is_in_log = |listed: &&Position| {
-            parse_proof_position(**listed).is_none() || listed.epoch > position.epoch
+            listed.slot.get() < FIRST_PROOF_SLOT || listed.epoch > position.epoch
         };
         while self.positions.iter().flatten().rfind(is_in_log) < Some(&position) {
             if !self.read_page().await? {

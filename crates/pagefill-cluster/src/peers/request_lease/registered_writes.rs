@@ -62,6 +62,9 @@ impl Write {
     fn spawn_stop_timer(self) {
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
             sleep(LOST_WRITE_TIMEOUT).await;
+            while Arc::strong_count(&self.lease.waiting_copies) > 1 {
+                sleep(LOST_WRITE_TIMEOUT).await;
+            }
             (self.lease.must_stop_write).fetch_or(!self.is_awaited(), Relaxed);
         }));
     }
@@ -121,6 +124,11 @@ impl RequestLease {
         let deadline = self.table.read_time().saturating_add(get_timeout());
         let mut renewed_deadline = self.renewed_key_deadline.lock();
         *renewed_deadline = deadline.max(*renewed_deadline);
+    }
+
+    /// Until the result is dropped, the run is not cancelled for the loss of its first copy's client.
+    pub fn register_waiting_copy(&self) -> Arc<()> {
+        self.waiting_copies.clone()
     }
 
     /// Cancels the remaining statements of the request's run. Its commits stay.
