@@ -24,6 +24,8 @@ use crate::peers::{
 const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A lost write that has committed may run for this long while another request waits for its end.
 const LOST_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// It may run this much longer if its router is only silent, since a short pause must not split a script.
+const SILENT_ROUTER_ALLOWANCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 struct State {
@@ -62,6 +64,9 @@ impl Write {
     fn spawn_stop_timer(self) {
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
             sleep(LOST_WRITE_TIMEOUT).await;
+            if self.deadline.is_none() && !self.lease.is_cancelled() {
+                sleep(SILENT_ROUTER_ALLOWANCE).await;
+            }
             while Arc::strong_count(&self.lease.waiting_copies) > 1 {
                 sleep(LOST_WRITE_TIMEOUT).await;
             }
