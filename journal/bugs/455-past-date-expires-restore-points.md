@@ -1,6 +1,6 @@
 # Bug 455: a restore in place or `undelete` under a past `Date` deleted retained history
 
-- **Status:** fixed.
+- **Status:** the loss is fixed. A wrong date remains.
 - **Found by:** a model-run check of the fixes to retention and revocation.
 - **Cases:** `tests/cases/backup/past_date_expires_restore_points.py`.
 - **Symptom:** with `Date` 25 hours behind during the call, the next collection deleted states that were seconds old.
@@ -14,6 +14,7 @@
 - **Fix:** beside each log record, a host that is over a minute ahead of its dates stores that lead in `cluster/clock-leads/`. A collection subtracts the largest lead within the retention from the later of its clocks. That delays nothing while the lead lasts. A lead whose time is ahead of both of the collector's clocks came from a fast host, and is deleted.
 - **Tests:** `restore_points::commit_of_a_server_that_has_seen_only_wrong_dates_expires_nothing_early`, bounded by `fast_host_delays_no_expiry`. The first replaces the expected failure in `clock.rs`, which demanded that the host's clock date a commit although it had never agreed with the store.
 - **Cost:** while the clocks agree, a read of the wall clock for each record, and one listing for each collection that has something to expire. Under a lead, one concurrent PUT a minute for each tenant that commits. After the correction, all expiry is late by the lead, for one retention.
+- **Not fixed:** the commit keeps its past date, so `--timestamp` with a time before it includes it. `tests/cases/backup/past_date_selects_later_state.py` is the expected failure. The server has no way to tell which of its two clocks is right.
 - **Limit:** a collector of `0059abb1` ignores the leads, and `copy` omits them.
 
 | Rejected | Why |
