@@ -20,7 +20,7 @@ Its API hides bodies, so the checks are in a thin HTTP layer below it. A typed s
 
 ## Conditional writes
 
-The old check sent one write at a time, and passed a store that checks and writes in two steps. It now races 16 writers for each header. Two keys would halve the chance of missing a narrow race, and the first version had them. With 600 servers starting at once that was 24,000 connections to one prefix, so it has one. A race much narrower than the spread of the writers' arrivals can still pass.
+The old check sent one write at a time, and passed a store that checks and writes in two steps. It now races 16 writers for each header. Two keys would halve the chance of missing a narrow race, and the first version had them. With 600 servers starting at once that was 24,000 connections to one prefix, so it has one. A race much narrower than the spread of the writers' arrivals can still pass. No check can exclude that: a client cannot choose when the store runs its requests, and a store whose race it has not hit gives exactly the responses of an atomic one.
 
 The racing writes are not hedged. At first they were, and a test found a probe that a slow copy had recreated after its deletion.
 

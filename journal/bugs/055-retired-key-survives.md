@@ -13,3 +13,7 @@
 - **Tests:** `credentials::retired_key_is_refused_on_a_server_that_starts_alone`.
 - **Cost:** one GET for each server every 30 s. A retired key cannot be loaded again. A key that was replaced
   without ever sharing a file with its successor is not recorded.
+- **The remaining 30 s:** a server that missed the rotation learns of it only from the bucket. Reading the record
+  for each request would add a store round trip to every read. Refusing tokens while the record is stale would
+  stop every tenant in a store outage. A shorter interval only narrows the window. None of these was built. A key
+  that was retired before the record existed has left no trace from which a server could add it.

@@ -24,3 +24,5 @@ Any proof that is stored in the bucket is copied with it, so the identity must c
 One bucket behind several endpoints must not silently become two clusters. So a server that lists a record with another name runs the 4 s probe of the bucket, and refuses to start if that server answers it. It answers probes itself meanwhile; otherwise two servers that start together would both miss each other. The cost is 4 s at a start on a copy that still has the original's records.
 
 Two stores that have the same endpoint, such as `localhost` on different hosts, get the same default name. No fix is possible for two such clusters that also share a key, reach each other's servers and have `nodes/` copied both ways: their configurations are equal, and so is everything that a server can read about its peers. A default that includes the host would split one cluster whose servers each reach the bucket through a local proxy. `--cluster-name` tells them apart. A record without a name no longer matters, since its server [has no version in common](312-wrong-list-and-empty-fork-beside-0fdca77.md).
+
+The case with `--same-name` is the expected failure.

@@ -11,3 +11,4 @@
 - **Limit:** the pause is not stored, so a failover or a closure still ends it, as the API's reference says. That includes the
   restart of a cluster's only server. A field in the manifest needs a new format version, and an object of its own costs each
   takeover a GET. After a lost server, the fill is also what restores the tenant's local copy.
+- **Expected failure:** that case with `crash`.

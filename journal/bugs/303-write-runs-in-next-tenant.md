@@ -7,3 +7,4 @@
 - **Fix:** the proxy adds `Pagefill-Epoch`, and a key's time is the store's (bug 302). The simulation's checker again allows a write in a successor only while its client waits, as before `5fbe7e88`, and its opaque keys have the proxy's headers. A request that goes straight to a server without that header equals one for the next tenant byte for byte, so nothing can bind it but a token.
 - **Test:** `tests/cases/clients/late_write_runs_in_next_tenant.py`, and the planted bug `IgnoredEpoch`.
 - **Cost:** the proxy reads the tenant's position before its first request with an application's key, unless an earlier response has had it.
+- **Expected failure:** that case with `--direct`.

@@ -15,3 +15,5 @@
 | Comparing inode numbers or change times | A snapshot of a block device keeps them |
 
 Two copies that are later than their marks equal two intact logs after a power loss at that earlier moment. Refusing them would make every power loss need an operator.
+
+The case with `--two-copies` is the expected failure.

@@ -10,3 +10,4 @@
 - **A rolled-back temporary table:** the client assumed that it still existed, and reported its loss after a failover. A rollback now keeps only the objects that a request may have committed.
 - **Limit:** a cursor has no key, so one that is cancelled while its rows arrive still loses the stream.
 - **Tests:** `cancelled_query_keeps_its_stream_and_cancelled_write_ends_it`, `settlement_keeps_a_stream_outside_a_transaction`, `settlement_of_an_answered_query_restores_only_its_own_baton`, `temporary_table_survives_a_query_that_is_cancelled_after_its_response`, `rollback_loses_no_state_unless_a_temporary_table_was_committed`, and in `tests/cases/clients/` `cancelled_read_loses_temporary_table.py` and `rolled_back_temporary_table_loses_state.py`.
+- **Expected failure:** `tests/cases/clients/cancelled_cursor_loses_temporary_table.py`.

@@ -7,3 +7,4 @@
 - **Tests:** `merge_on_a_stalled_disk_fails_and_stops_no_merge_in_memory`, `stalled_write_fails_a_full_checkpoint_and_blocks_no_closure`.
 - **Cost:** one small file every 2 s of a large merge.
 - **Limits:** the kernel ends a process only once its stalled calls have returned, so a server that has shut down stays listed until then. A read of a local page from a disk whose reads stall still waits for it.
+- **Expected failure:** `tests/cases/local_disk/stalled_reads_block_local_pages.py`.

@@ -1,9 +1,10 @@
-"""Four small gaps in operator commands. Name one; `--control` leaves its trigger out.
+"""Five small gaps in operator commands. Name one; `--control` leaves its trigger out.
 
 pause:   a restore in place resumes a paused fill.
 tmpdir:  a restore in place of two small commits fails while TMPDIR is full.
 quota:   `pagefill quota TENANT abc` exits with 1, not 2.
 restart: a restart of the owner resumes a paused fill.
+crash:   a crash of the owner resumes a paused fill.
 """
 
 import ctypes
@@ -17,6 +18,7 @@ CASES = [
     Case(bug=282, flags="quota"),
     Case(bug=283, flags="pause"),
     Case(bug=283, flags="restart"),
+    Case(bug=283, flags="crash", expected_failure="expected fill_paused to be true"),
 ]
 
 CLONE_NEWNS = 0x20000
@@ -52,6 +54,9 @@ def check_command(cluster: Cluster, is_control: bool) -> None:
             cluster.call_admin("POST", "tenants/shop/fill/pause")
             if not is_control and "restart" in sys.argv:
                 owner.stop_process(15)
+                cluster.start_server(owner.node_id)
+            elif not is_control and "crash" in sys.argv:
+                owner.stop_process()
                 cluster.start_server(owner.node_id)
             elif not is_control:
                 cluster.call_admin("POST", "tenants/shop/restore", {"txid": 3})

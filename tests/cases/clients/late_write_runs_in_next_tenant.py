@@ -3,7 +3,8 @@
 A load balancer delays an INSERT that has the application's own `Idempotency-Key`, and goes through the proxy after an
 earlier write. The tenant is deleted and created again, and the INSERT then arrives. The servers have `--no-auth`. With
 `--authenticated` they do not, and the deletion revokes the request's token. With `--clock-ahead` the INSERT has no key
-of the application, and is the first write of a proxy whose clock is 8 s ahead.
+of the application, and is the first write of a proxy whose clock is 8 s ahead. With `--direct` the client
+uses no proxy.
 
 `--control` leaves the key to the proxy, whose clock is correct.
 """
@@ -23,6 +24,7 @@ from support.proxy import start_proxy
 CASES = [
     Case(bug=303),
     Case(bug=303, flags="--clock-ahead"),
+    Case(bug=303, flags="--direct", expected_failure="expected the new tenant to be empty, got .*first customer"),
     Case(flags="--authenticated"),
 ]
 
@@ -38,7 +40,10 @@ def check_next_tenant(cluster: Cluster, is_control: bool) -> str:
     delayed = DelayedRequest(relay, "first customer", hold_connection)
     shifts_clock = "--clock-ahead" in sys.argv
     environment = build_faketime_environment(8 if shifts_clock and not is_control else 0)
-    address = start_proxy(cluster, relay.url, "--seeds-only", environment=environment)
+    if "--direct" in sys.argv and not is_control:
+        address = relay.address
+    else:
+        address = start_proxy(cluster, relay.url, "--seeds-only", environment=environment)
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     if not shifts_clock:
         assert post_statements(address, "INSERT INTO t(value) VALUES ('earlier')", headers=headers) == "ok"

@@ -3,7 +3,7 @@
 By default the application defines its own `sha256`, which returns a blob, and a trigger and a view use it to store and
 check passwords. With `--binary-collation` it replaces BINARY with a collation that ignores case, for a UNIQUE column.
 With `--real-literal`, a row and a view have the literal 35.433643, which SQLite 3.40 parses to another double than
-servers.
+servers. With `--builtin-function` the application replaces `lower` with one that folds Unicode, and a view calls it.
 
 Expected (docs/migration.md): the import refuses it, or the answers are equal. `--control` uses SQLite's own
 definitions, or the literal 35.5.
@@ -21,6 +21,7 @@ CASES = [
     Case(bug=348),
     Case(bug=348, flags="--binary-collation"),
     Case(bug=348, flags="--real-literal"),
+    Case(bug=348, flags="--builtin-function", expected_failure=r"expected \[\(1,\)\], got \[\]"),
 ]
 NAMES = [f"{name}{index}" for name in ("anna", "Bert", "carl", "Dora") for index in range(75)]
 
@@ -45,6 +46,14 @@ def create_source(source: sqlite3.Connection, is_control: bool) -> list[str]:
             CREATE VIEW depots AS SELECT name FROM places WHERE latitude = {literal};
         """)
         return ["SELECT name FROM depots"]
+    if "--builtin-function" in sys.argv:
+        if not is_control:
+            source.create_function("lower", 1, str.lower, deterministic=True)
+        source.executescript("""
+            CREATE TABLE users (id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 'Émile');
+            CREATE VIEW matches AS SELECT id FROM users WHERE lower(name) = 'émile';
+        """)
+        return ["SELECT id FROM matches"]
     source.create_function("sha256", 1, lambda text: hashlib.sha256(text.encode()).digest(), deterministic=True)
     function = "hex" if is_control else "sha256"
     source.executescript(f"""

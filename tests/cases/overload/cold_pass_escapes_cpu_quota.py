@@ -5,13 +5,11 @@ stopped, and its whole CPU time is charged at its end. `--control` reads the tab
 """
 
 import contextlib
-import os
-import time
-from pathlib import Path
 
-from harness import BugFound, Case, Cluster, RequestError, Resources, Server, run_case, wait_until
+from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS, import_database
 from support.cold_tenant import build_series
+from support.processes import get_cpu_seconds, is_idle
 
 CASES = [Case(bug=501)]
 RESOURCES = Resources(seconds=60, cores=1.5)
@@ -20,17 +18,6 @@ CPU_QUOTA, MAX_CPU_SECONDS = 0.1, 2
 SLOW_QUERY_SQL = """
     SELECT count(*) FROM documents AS a, documents AS b WHERE length(hex(randomblob(20000 + a.id + b.id))) > 0
 """
-
-
-def read_cpu_seconds(server: Server) -> float:
-    fields = Path(f"/proc/{server.process.pid}/stat").read_text().split()
-    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-
-
-def is_idle(server: Server) -> bool:
-    initial_cpu_seconds = read_cpu_seconds(server)
-    time.sleep(1)
-    return read_cpu_seconds(server) - initial_cpu_seconds < CPU_QUOTA / 2
 
 
 def check_quota(cluster: Cluster, is_control: bool) -> str:
@@ -46,12 +33,12 @@ def check_quota(cluster: Cluster, is_control: bool) -> str:
     [server] = cluster.start_servers(1, *SMALL_SERVER_FLAGS, "--fill-mb-per-s", 0.001)
     cluster.execute_sql("app", "SELECT sum(length(body)) FROM documents" if is_control else "SELECT 1")
     cluster.call_admin("PATCH", "tenants/app", {"cpu_quota": CPU_QUOTA})
-    stream, initial_cpu_seconds = cluster.open_stream("app"), read_cpu_seconds(server)
+    stream, initial_cpu_seconds = cluster.open_stream("app"), get_cpu_seconds(server)
     stream.timeout = 1
     with contextlib.suppress(RequestError):
         stream.execute_sql(SLOW_QUERY_SQL, close=True)
     wait_until(lambda: is_idle(server), "an idle server")
-    cpu_seconds = read_cpu_seconds(server) - initial_cpu_seconds
+    cpu_seconds = get_cpu_seconds(server) - initial_cpu_seconds
     try:
         result = cluster.execute_sql("app", "SELECT 1")
     except RequestError as error:

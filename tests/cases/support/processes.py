@@ -53,6 +53,13 @@ def get_cpu_seconds(server: Server) -> float:
     return (int(fields[11]) + int(fields[12])) / 100
 
 
+def is_idle(server: Server) -> bool:
+    """Return whether `server` uses under 5% of a core in the next second."""
+    initial_cpu_seconds = get_cpu_seconds(server)
+    time.sleep(1)
+    return get_cpu_seconds(server) - initial_cpu_seconds < 0.05
+
+
 def list_exited_servers(cluster: Cluster) -> dict[str, int]:
     """Return the exit status of each server that has exited, by node id."""
     return {name: server.process.returncode for name, server in cluster.servers.items() if not server.is_running()}
