@@ -92,7 +92,7 @@ impl Location {
                 ("token" | "authToken", _) => token = value.into(),
                 ("ca_file", _) => ca_path = Some(value.as_ref().into()),
                 ("timeout", _) => {
-                    let timeout = humantime::parse_duration(&value).map_err(|error| {
+                    let timeout = pagefill_duration::parse_duration(&value).map_err(|error| {
                         report_invalid(format!("invalid timeout {value:?}: {error}"))
                     });
                     config = config.with_timeout(timeout?);

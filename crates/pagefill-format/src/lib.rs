@@ -7,7 +7,6 @@ pub mod btree;
 mod counter;
 mod cpu_quota;
 mod division;
-mod duration;
 mod encoder;
 pub mod envelope;
 mod error;
@@ -36,7 +35,6 @@ mod version1;
 pub use counter::{Epoch, Slot, Txid};
 pub use cpu_quota::{CpuQuota, InvalidCpuQuota};
 pub use division::{Divisions, Part};
-pub use duration::parse_duration;
 pub use encoder::LayerEncoder;
 pub use error::FormatError;
 pub use keys::{
@@ -57,6 +55,7 @@ pub use manifest::{
     TenantLifecycle, Timeline,
 };
 pub use outline::Outline;
+pub use pagefill_duration::parse_duration;
 pub use pointer_map::PointerMaps;
 pub use resident::{encode_mergeable_layer, encode_resident_layer, merge_resident_layers};
 pub use settings::{ClusterSettings, CopyState};

@@ -13,7 +13,7 @@ pub struct Limits {
         long,
         env = "PAGEFILL_STATEMENT_TIMEOUT",
         default_value = "30s",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_duration::parse_duration
     )]
     pub statement_timeout: Duration,
     /// Replaces --statement-timeout and --transaction-timeout for a VACUUM, a schema change and the rest of its transaction
@@ -21,7 +21,7 @@ pub struct Limits {
         long,
         env = "PAGEFILL_SCHEMA_CHANGE_TIMEOUT",
         default_value = "6h",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_duration::parse_duration
     )]
     pub schema_change_timeout: Duration,
     /// Longest time for which a transaction may start statements
@@ -29,7 +29,7 @@ pub struct Limits {
         long,
         env = "PAGEFILL_TRANSACTION_TIMEOUT",
         default_value = "5m",
-        value_parser = humantime::parse_duration
+        value_parser = pagefill_duration::parse_duration
     )]
     pub transaction_timeout: Duration,
     /// Largest result of one pipeline request
@@ -56,5 +56,19 @@ impl Default for Limits {
     /// Returns the limits of a command line without flags.
     fn default() -> Self {
         Self::parse_from([""])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overflowing_timeout_is_an_error() {
+        for kind in ["statement", "schema-change", "transaction"] {
+            let option = format!("--{kind}-timeout=18446744073709551615s 1000000000ns");
+            let error = Limits::try_parse_from(["pagefill", &option]).unwrap_err();
+            assert_eq!(error.kind(), clap::error::ErrorKind::ValueValidation);
+        }
     }
 }

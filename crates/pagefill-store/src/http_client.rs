@@ -22,7 +22,7 @@ pub(crate) fn create_client_builder(
         ["1", "true", "on", "yes", "y"].contains(&text.as_str())
     };
     let get_duration =
-        |key| (get_text(key).map(|text| humantime::parse_duration(&text))).transpose();
+        |key| (get_text(key).map(|text| pagefill_duration::parse_duration(&text))).transpose();
     let mut builder = Client::builder()
         .redirect(Policy::none())
         .dns_resolver(resolver)

@@ -1,4 +1,4 @@
-//! Parses the durations of options and admin requests.
+//! Parses the durations of options, URLs and admin requests.
 
 use std::time::Duration;
 
