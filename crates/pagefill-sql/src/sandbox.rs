@@ -148,7 +148,8 @@ impl Sandbox {
     /// SQLite asks once more after a statement has taken effect, and an interrupt would then turn
     /// its result into an error without undoing it.
     pub fn should_interrupt(&mut self) -> bool {
-        let is_stopped = !self.progress.take_step();
+        let mut now = self.deadline.map(|_| Instant::now());
+        let is_stopped = !self.progress.take_step(&mut now);
         let should_interrupt = !self.is_committing
             && !matches!(
                 self.activity,
@@ -156,9 +157,7 @@ impl Sandbox {
             )
             && (is_stopped
                 || !inline::check_budget()
-                || self
-                    .deadline
-                    .is_some_and(|deadline| Instant::now() >= deadline)
+                || (now.zip(self.deadline)).is_some_and(|(now, deadline)| now >= deadline)
                 || self
                     .should_stop
                     .as_ref()

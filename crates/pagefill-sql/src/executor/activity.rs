@@ -176,7 +176,11 @@ impl Executor {
         let mut sandbox = self.sandbox.lock();
         sandbox.activity = activity;
         let timeout = (self.get_statement_timeout().1).saturating_sub(sandbox.prefetch_share);
-        sandbox.deadline = Instant::now().checked_add(timeout);
+        let now = match activity {
+            Activity::Statement => sandbox.progress.begin_statement(Instant::now()),
+            _ => Instant::now(),
+        };
+        sandbox.deadline = now.checked_add(timeout);
         sandbox.denial = None;
         sandbox.rowid_zero_tables.clear();
         sandbox.was_in_transaction = !self.connection.is_autocommit();

@@ -188,6 +188,10 @@ impl Pacer for TimeSlicer {
         }
     }
 
+    fn is_paced_by_time(&self) -> bool {
+        true
+    }
+
     fn release_core(&self) {
         let mut state = self.state.lock();
         (state.core, state.slice_start) = (None, None);
