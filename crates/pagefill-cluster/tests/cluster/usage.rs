@@ -173,3 +173,30 @@ async fn list_and_usage_keep_a_recreated_tenant_after_a_late_delete() {
     assert_eq!(node.usage.query_usage(query).await.unwrap().tenant_count, 1);
     assert_eq!(node.status.list_tenants().await.unwrap().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_534_counts_of_the_last_minute_are_lost_with_their_server() {
+    let directory = tempfile::tempdir().unwrap();
+    let (network, nodes) = start_cluster(directory.path(), 3).await;
+    let tenant = "app".parse().unwrap();
+    nodes[0].tenants.create_tenant(&tenant).await.unwrap();
+    let sql = "CREATE TABLE item (x)";
+    execute_sql(&nodes[0], &tenant, sql).await.unwrap();
+    sleep(Duration::from_secs(61)).await;
+    let sql = "INSERT INTO item VALUES (1), (2)";
+    execute_sql(&nodes[0], &tenant, sql).await.unwrap();
+    let status = nodes[0].status.get_tenant_status(&tenant).await.unwrap();
+    let owner = status.owner.unwrap();
+    let survivor = &nodes[(owner.parse::<usize>().unwrap() + 1) % 3];
+    network.unresponsive_ids.lock().insert(owner);
+    let query = UsageQuery {
+        tenant: None,
+        includes_statements: false,
+        range_ms: 0..u64::MAX,
+        order: UsageOrder::Cpu,
+        limit: 1,
+    };
+    let report = survivor.usage.query_usage(query).await.unwrap();
+    let row_count = report.tenants[0].written_row_count;
+    assert_eq!(row_count, 0, "bug 534 is fixed; expect 2 rows");
+}

@@ -106,6 +106,19 @@ async fn cpu_quota_returns_with_an_undeletion_and_passes_to_no_other_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_495_cpu_quota_is_lost_after_another_tenant_of_the_name() {
+    let first = Owner::create(DAY).await;
+    let bucket = &first.log.bucket.clone();
+    bucket.set_cpu_quota("0.5".parse().ok()).await.unwrap();
+    first.delete().await;
+    let second = Owner::import(&first.store, "app", Pages::generate(512, 300), DAY).await;
+    second.delete().await;
+    first.undelete().await.unwrap();
+    let manifest = bucket.read_existing_manifest(PRIORITY).await.unwrap();
+    assert_eq!(manifest.cpu_quota, None, "bug 495 is fixed; expect 0.5");
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_in_place_and_fork_copy_no_large_commit() {
     let mut owner = Owner::create(DAY).await;
     let growth = owner.get_pages().generate_write(1, 5000);
