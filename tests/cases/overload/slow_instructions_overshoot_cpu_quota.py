@@ -7,6 +7,7 @@ callback. `--control` has fast instructions.
 
 import contextlib
 import sys
+import time
 
 from harness import BugFound, Case, Cluster, RequestError, Resources, run_case, wait_until
 from support.cold_tenant import build_series
@@ -19,7 +20,13 @@ CASES = [
     Case(bug=532, flags="--few-instructions", expected_failure="expected a row after the statement, got OVERLOADED"),
 ]
 RESOURCES = Resources(seconds=30, cores=1.5)
-MAX_OVERSHOOT_ROW_COUNT = 40
+MAX_OVERSHOOT_ROW_COUNT, MAX_REFUSAL_SECONDS = 40, 3
+
+
+def measure_refusal_seconds(cluster: Cluster) -> float:
+    started_at = time.monotonic()
+    wait_until(lambda: try_statement(cluster, "SELECT 1") == [(1,)], "an admitted statement")
+    return time.monotonic() - started_at
 
 
 def check_few_instructions(cluster: Cluster, is_control: bool) -> str:
@@ -46,7 +53,7 @@ def check_abandoned_statement(cluster: Cluster, is_control: bool) -> str:
     max_cpu_seconds = measure_cpu_seconds(MAX_OVERSHOOT_ROW_COUNT, 7_000_000, 60)
     cluster.call_admin("PATCH", "tenants/app", {"cpu_quota": 0.1})
     cpu_seconds = measure_cpu_seconds(10**9, 7 if is_control else 7_000_000, 0.2)
-    summary = f"{cpu_seconds:.2f} s of CPU, and SELECT 1 then got {try_statement(cluster, 'SELECT 1')}"
+    summary = f"{cpu_seconds:.2f} s of CPU, and then a refusal for {measure_refusal_seconds(cluster):.1f} s"
     if cpu_seconds > max_cpu_seconds:
         raise BugFound(f"expected at most the {max_cpu_seconds:.2f} s of {MAX_OVERSHOOT_ROW_COUNT} rows, got {summary}")
     return summary
@@ -57,9 +64,9 @@ def check_batch(cluster: Cluster, is_control: bool) -> str:
     cluster.call_admin("PATCH", "tenants/app", {"cpu_quota": 0.1})
     byte_count = 7 if is_control else 7_000_000
     cluster.execute_sql("app", *(f"SELECT length(randomblob({byte_count + index}))" for index in range(80)))
-    if (result := try_statement(cluster, "SELECT 1")) != [(1,)]:
-        raise BugFound(f"expected a row after the batch, got {result}")
-    return "the next statement was admitted"
+    if (seconds := measure_refusal_seconds(cluster)) > MAX_REFUSAL_SECONDS:
+        raise BugFound(f"expected a refusal for at most {MAX_REFUSAL_SECONDS} s after the batch, got {seconds:.1f} s")
+    return f"the tenant was refused for {seconds:.1f} s"
 
 
 if "--batch" in sys.argv:
