@@ -15,3 +15,4 @@
 - **Test:** `recovery::reported_loss_of_a_last_record_outlives_every_disk_until_the_record_returns`.
 - **Cost:** one PUT for each open or takeover that finds a gap. Other takeovers send no more requests.
 - **Limit:** before any server has found the gap, one that reaches no disk with the proof sees exactly what it would [after the loss of those disks](342-lost-last-records-revert-tenant.md#without-any-disk), and must open the tenant.
+- **Expected failure:** the case with `--undetected`.
