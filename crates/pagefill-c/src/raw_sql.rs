@@ -51,8 +51,10 @@ pub fn rewrite_literals(bytes: &[u8]) -> Result<String> {
         let [b'\'', content @ .., b'\''] = original else {
             return Err(report_invalid_sql("a name"));
         };
-        // The unary plus removes the cast's affinity, which a literal does not have.
-        sql.extend([&text[copied_length..token.range.start], "(+CAST(x'"]);
+        // `CASE` removes the cast's affinity, which a literal does not have. It is also a syntax
+        // error where the string is a name, whereas a parenthesis could start a function's arguments.
+        sql += &text[copied_length..token.range.start];
+        sql += " CASE WHEN 1 THEN CAST(x'";
         let mut content = content.iter();
         while let Some(byte) = content.next() {
             if *byte == b'\'' && content.next().is_none() {
@@ -60,7 +62,7 @@ pub fn rewrite_literals(bytes: &[u8]) -> Result<String> {
             }
             _ = write!(sql, "{byte:02x}");
         }
-        _ = write!(sql, "'/*{MASK}*/AS TEXT))");
+        _ = write!(sql, "'/*{MASK}*/AS TEXT) END ");
         copied_length = token.range.end;
     }
     Ok(sql + &text[copied_length..])
