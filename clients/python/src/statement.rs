@@ -67,14 +67,14 @@ impl Statement {
             || parameters.is_exact_instance_of::<PyList>();
         let values = if is_plain_sequence {
             (0..parameters.len()?)
-                .map(|index| adapter.convert_parameter(&parameters.get_item(index)?, index + 1))
+                .map(|index| adapter.convert_parameter(parameters.get_item(index)?, index + 1))
                 .collect::<PyResult<_>>()?
         } else if is_mapping(parameters)? {
             self.look_up_values(parameters, adapter)?
         } else if parameters.get_type().hasattr("__getitem__")? {
             let len = LEN.import(parameters.py(), "builtins", "len")?;
             (0..call_function(len, (parameters,))?.extract::<usize>()?)
-                .map(|index| adapter.convert_parameter(&get_item(parameters, index)?, index + 1))
+                .map(|index| adapter.convert_parameter(get_item(parameters, index)?, index + 1))
                 .collect::<PyResult<_>>()?
         } else {
             return Err(ProgrammingError::new_err(
@@ -98,7 +98,7 @@ impl Statement {
                 )));
             };
             match get_item(mapping, &name[1..]) {
-                Ok(object) => adapter.convert_parameter(&object, number),
+                Ok(object) => adapter.convert_parameter(object, number),
                 Err(error) if error.is_instance_of::<PyLookupError>(mapping.py()) => {
                     Err(ProgrammingError::new_err(format!(
                         "You did not supply a value for binding parameter {name}."

@@ -10,7 +10,7 @@ use pyo3::types::{
 };
 
 use crate::errors::ProgrammingError;
-use crate::interpreter::{call_function, run_without_collection};
+use crate::interpreter::{call_function, release_object, run_without_collection};
 
 /// Applies the adapters that are registered with `sqlite3`.
 pub struct Adapter {
@@ -36,8 +36,14 @@ impl Adapter {
         Ok(Self { adapts_base_types })
     }
 
-    /// `number` is the one-based position of the parameter.
-    pub fn convert_parameter(&self, object: &Bound<'_, PyAny>, number: usize) -> PyResult<Value> {
+    /// `number` is the one-based position of the parameter. `object` may be the last reference.
+    pub fn convert_parameter(&self, object: Bound<'_, PyAny>, number: usize) -> PyResult<Value> {
+        let value = self.convert_object(&object, number);
+        release_object(object);
+        value
+    }
+
+    fn convert_object(&self, object: &Bound<'_, PyAny>, number: usize) -> PyResult<Value> {
         static ADAPT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         static PROTOCOL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let is_base_type = object.is_exact_instance_of::<PyInt>()
@@ -50,7 +56,10 @@ impl Adapter {
         }
         let protocol = PROTOCOL.import(object.py(), "sqlite3", "PrepareProtocol")?;
         let adapt = ADAPT.import(object.py(), "sqlite3", "adapt")?;
-        convert_adapted(&call_function(adapt, (object, protocol, object))?, number)
+        let adapted = call_function(adapt, (object, protocol, object))?;
+        let value = convert_adapted(&adapted, number);
+        release_object(adapted);
+        value
     }
 }
 

@@ -25,6 +25,9 @@ def create_object(base=object, **methods):
 def create_finalized_parameters(value):
     return create_object(dict, __missing__=lambda *_: value, __del__=block_until_exit)
 
+def create_finalized_text(*arguments):
+    return create_object(str, __del__=block_until_exit)
+
 def collect_during_result():
     gc.collect()
     gc.set_threshold(5000)
@@ -73,6 +76,9 @@ import pagefill.aio
         "connection.execute(INSERT, [create_object(__conform__=block_until_exit)])",
         "connection.execute(INSERT, collections.defaultdict(block_until_exit))",
         "connection.execute(INSERT, create_object(list, __len__=block_until_exit))",
+        "connection.execute(INSERT, [create_object(__conform__=create_finalized_text)])",
+        "connection.execute(INSERT, create_object(dict, __missing__=create_finalized_text))",
+        "connection.execute(INSERT, create_object(__len__=lambda _: 1, __getitem__=create_finalized_text))",
         "collect_during_result()",
         "raise_slow_error()",
     ],
