@@ -208,8 +208,13 @@ impl Connection {
             // The next statement can see a newer schema than the transaction's snapshot.
             let may_end_snapshot = is_in_transaction
                 && matches!(statement.kind, StatementKind::End | StatementKind::Release);
+            // Outside the transaction, a read of the schema would reset a pending `defer_foreign_keys`.
+            let begins_deferral = self.remote.get_setting("defer_foreign_keys") == Some(1)
+                && !has_current_schema
+                && (statement.kind.is_begin() || statement.kind == StatementKind::Savepoint);
             let apply = |authorizer: &mut Authorizer| authorizer.apply_statement(statement);
             if may_end_snapshot
+                || begins_deferral
                 || (index + 1 < statements.len() && !self.authorizer.as_mut().is_some_and(apply))
             {
                 break;
