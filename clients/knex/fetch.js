@@ -109,7 +109,7 @@ async function fetchPipeline(request, pragmas, timeoutMs, { mayCommit, hasSchema
   const [post, url] = [createPost(request), new URL(request.url)];
   const isWholeStream = mayCommit && !pipeline.baton && pipeline.requests.at(-1).type === "close";
   const deadline = new Deadline(timeoutMs, hasSchemaChange);
-  // A server or proxy that answers at all reports the loss of the tenant's owner by itself.
+  // A proxy that answers at all reports the loss of the tenant's owner by itself.
   const sendPing = (/** @type {import("./write.js").RequestDeadline} */ deadline) =>
     deadline.limitRequest(async (signal) => {
       const response = await fetch(new URL("../v3", url), {
@@ -120,9 +120,9 @@ async function fetchPipeline(request, pragmas, timeoutMs, { mayCommit, hasSchema
       await response.text();
       return response.ok;
     });
-  const { status, headers, text } = await (mayCommit
-    ? sendWrite(post, url, body, isWholeStream, deadline)
-    : post(url, {}, body, deadline, sendPing));
+  const { status, headers, text } = await (mayCommit || hasSchemaChange
+    ? sendWrite(post, url, body, isWholeStream, deadline, mayCommit ? undefined : sendPing)
+    : post(url, {}, body, deadline));
   if (status !== 200 || (prefix.length === 0 && !text.includes('"extended_code"'))) {
     return new Response(text, { status, headers });
   }

@@ -127,9 +127,10 @@ async function settleWrite(sendSettlement, expiresAt, cause) {
  * @param {string} body
  * @param {Origin} origin
  * @param {RequestDeadline} deadline
+ * @param {boolean} mayCommit If false, the key serves only renewals, and is never settled.
  * @returns {Promise<Reply>}
  */
-async function sendWithKey(post, keyedUrl, body, origin, deadline) {
+async function sendWithKey(post, keyedUrl, body, origin, deadline, mayCommit) {
   const key = randomUUID();
   const times = `time=${convertTime(origin, performance.now())}; deadline=${convertTime(origin, deadline.time)}`;
   const parameters = origin.position ? `${times}; position=${origin.position}` : times;
@@ -152,6 +153,9 @@ async function sendWithKey(post, keyedUrl, body, origin, deadline) {
     const url = new URL("renewal", keyedUrl);
     return (await post(url, { "idempotency-key": key }, renewal, renewalDeadline)).status === 204;
   };
+  if (!mayCommit) {
+    return sendCopy("first", deadline, sendRenewal);
+  }
   const settle = (/** @type {Error} */ cause) => {
     const settlementDeadline = new Deadline(deadline.time + KEYED_MARGIN_MS - performance.now());
     return settleWrite(
@@ -197,14 +201,19 @@ async function sendWithDeadline(post, url, body, origin, deadline) {
  * @param {string} body
  * @param {boolean} isWholeStream Whether the pipeline opens and closes its stream.
  * @param {RequestDeadline} deadline
+ * @param {ProgressCheck} [sendPing] Only for a request that cannot commit. It renews `deadline` in a
+ *   proxy's transaction, which has no key.
  * @returns {Promise<Reply>} It rejects only if the outcome is unknown, or the request has not left.
  */
-async function sendWrite(post, url, body, isWholeStream, deadline) {
+async function sendWrite(post, url, body, isWholeStream, deadline, sendPing) {
   const keyedUrl = new URL("../v3/keyed/pipeline", url);
   for (let keyCount = 1; ; keyCount++) {
     const origin = await fetchOrigin(post, keyedUrl, deadline).catch((error) => error.message);
     if (typeof origin === "string") {
       return createRefusal(`the write was not sent: ${origin}`);
+    }
+    if (origin.isProxy && sendPing) {
+      return post(url, {}, body, deadline, sendPing);
     }
     if (origin.isProxy && !isWholeStream) {
       const reply = await sendWithDeadline(post, url, body, origin, deadline);
@@ -214,7 +223,7 @@ async function sendWrite(post, url, body, isWholeStream, deadline) {
       }
       return reply;
     }
-    const reply = await sendWithKey(post, keyedUrl, body, origin, deadline);
+    const reply = await sendWithKey(post, keyedUrl, body, origin, deadline, !sendPing);
     // The key's only copy has not run, and the refusal has corrected the origin.
     if (!reply.headers.has("pagefill-key-refused")) {
       return reply;
