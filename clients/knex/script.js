@@ -58,10 +58,14 @@ async function fetchScript(request, script, fetchPipeline) {
   if (index < 0) {
     return fetchPipeline(request);
   }
-  const createRequest = (/** @type {string} */ sql) => ({ type: "execute", stmt: { sql } });
+  // Only batch steps with `want_rows: true` keep the server's tracking of a transaction object.
+  const createRequest = (/** @type {string} */ sql) => ({
+    type: "batch",
+    batch: { steps: [{ stmt: { sql, want_rows: true } }] },
+  });
   // Once the script or its error has ended the stream's transaction, the server refuses queries until ROLLBACK.
   const steps = [
-    { stmt: { sql: "SELECT 1", want_rows: false } },
+    { stmt: { sql: "SELECT 1", want_rows: true } },
     { stmt: { sql: "ROLLBACK", want_rows: false }, condition: { type: "error", step: 0 } },
   ];
   const requests = [
@@ -84,9 +88,10 @@ async function fetchScript(request, script, fetchPipeline) {
   if (refusal) {
     state.rollbackCause = new PagefillError(refusal.code, refusal.message);
   }
-  for (const [position, { response, error }] of results.entries()) {
+  for (const [position, { response, error: requestError }] of results.entries()) {
     const [name] = settings[position] ?? [];
-    const value = response?.result.rows[0][0].value;
+    const error = requestError ?? response.result.step_errors[0];
+    const value = response?.result.step_results[0]?.rows[0][0].value;
     if (error) {
       state.lostSetting ??= name;
       state.lostState = `state that could not be read (${error.message})`;

@@ -66,6 +66,10 @@ impl ConnectionState {
             let sql = "SELECT 1 FROM sqlite_temp_master LIMIT 1";
             steps.push(create_step(Some(BatchCond::IsAutocommit), sql));
         }
+        // Any other form ends the server's tracking of a transaction object of `@libsql/client`.
+        for step in &mut steps {
+            step.stmt.want_rows = Some(true);
+        }
         (!steps.is_empty()).then_some(Batch { steps })
     }
 
