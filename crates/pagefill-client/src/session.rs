@@ -45,6 +45,9 @@ struct OpenTransaction {
     facts: TransactionFacts,
     /// The stream's state as of the transaction's last response.
     state: ConnectionState,
+    /// Whether a request that is running, or was dropped, may commit temporary objects. It is not in
+    /// `Session::state`, since a replay during that request must restore the state without them.
+    may_commit_temporary_objects: bool,
     transcript: Option<Transcript>,
     _heartbeats: Option<Heartbeats>,
 }
@@ -137,9 +140,13 @@ impl Session {
     /// Forgets the transaction, and returns its baton. The stream counts as lost until [`Self::resume`].
     pub fn abandon_transaction(&mut self) -> Option<String> {
         let OpenTransaction {
-            baton, mut state, ..
+            baton,
+            mut state,
+            may_commit_temporary_objects,
+            ..
         } = self.transaction.take()?;
-        state.may_have_temporary_objects = self.state.may_have_temporary_objects;
+        state.may_have_temporary_objects =
+            self.state.may_have_temporary_objects || may_commit_temporary_objects;
         (self.state, self.needs_restoration) = (state, true);
         Some(baton)
     }
@@ -257,10 +264,16 @@ impl Session {
         let (mut reply, transcript) = match &mut self.transaction {
             Some(transaction) => {
                 let mut transcript = transaction.transcript.take();
+                let has_dropped_commit = transaction.may_commit_temporary_objects;
+                transaction.may_commit_temporary_objects |=
+                    effects.may_commit && next_state.may_have_temporary_objects;
                 self.needs_restoration = true;
                 let reply =
                     self.send_in_transaction(&request, effects, safety, &mut transcript, deadline);
                 let result = Box::pin(reply).await;
+                if let Some(transaction) = &mut self.transaction {
+                    transaction.may_commit_temporary_objects = has_dropped_commit;
+                }
                 if result.as_ref().is_err_and(|failure| failure.may_have_run) {
                     self.record_possible_commit(effects, &next_state);
                 }
@@ -292,6 +305,7 @@ impl Session {
                 _heartbeats: self.router.start_heartbeats(baton),
                 facts: effects.facts,
                 state: next_state,
+                may_commit_temporary_objects: false,
                 transcript: (transcript
                     .filter(|_| !effects.may_commit && !effects.may_end_transaction))
                 .and_then(|transcript| {

@@ -305,6 +305,23 @@ async fn failure_after_a_committed_chunk_is_not_retryable() {
 }
 
 #[tokio::test]
+async fn cancelled_commit_reports_the_loss_of_its_temporary_table() {
+    let service = Service::start(1, &[]).await;
+    let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+    let sql = "BEGIN; CREATE TEMP TABLE report (id)";
+    connection.execute_script(sql).await.unwrap();
+    let fault = Fault {
+        is_forwarded: true,
+        symptom: Symptom::Silence,
+    };
+    proxy.inject_fault(fault, 1);
+    assert!(proxy.cancel_if_silent(connection.commit()).await.is_none());
+    connection.rollback().await;
+    let result = connection.execute("SELECT * FROM report", ()).await;
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::StateLost);
+}
+
+#[tokio::test]
 async fn temporary_table_survives_a_query_that_is_cancelled_after_its_response() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
