@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use pagefill_hrana::{Error, SqlSource, SqlText, Stmt, StreamRequest};
 
 use crate::lexer::StatementKind;
+use crate::pragma::PragmaKind;
 
 const MAX_TEXT_COUNT: usize = 1000;
 const MAX_TOTAL_BYTES: usize = 32 << 20;
@@ -88,6 +89,11 @@ impl StoredSql {
     /// Returns whether `requests` only run or describe queries, and so change nothing in their stream.
     pub fn has_only_queries(&self, requests: &[StreamRequest]) -> bool {
         use StreamRequest::{Batch, Describe, Execute, GetAutocommit, Sequence};
+        // A driver appends this read to each request while the setting is on.
+        const DEFERRAL_QUERY: StatementKind = StatementKind::Pragma {
+            name: "defer_foreign_keys",
+            kind: PragmaKind::Read,
+        };
         let mut has_only_queries = requests.iter().all(|request| {
             matches!(
                 request,
@@ -95,8 +101,8 @@ impl StoredSql {
             )
         });
         self.visit_statements(requests, |sql, _| {
-            has_only_queries &=
-                (sql.iter_statements()).all(|statement| statement.kind == StatementKind::Read);
+            has_only_queries &= (sql.iter_statements())
+                .all(|statement| matches!(statement.kind, StatementKind::Read | DEFERRAL_QUERY));
         });
         has_only_queries
     }
