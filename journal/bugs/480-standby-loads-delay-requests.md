@@ -29,3 +29,13 @@ The chosen change is one constant, and needs no new signal. Bug 366's case passe
 
 ## Not fixed
 The refused reads of lost tenants are those of the few busiest, at over 100 requests a second, which all miss pages. They exceed the CPU of the server that inherits several of them, and no option helped. Before bug 362's fix they took 1,893 ms at p99, and none was refused. Placing standbys by request rate was not tried.
+
+## Before and after
+`12fb6cc1` and `a41d19e7` ran alternately in the same setup, with seeds 0, 2 and 3. The later commit also has the fixes of bugs 387 to 515. The output of one run was cut off.
+
+| | `12fb6cc1` | `a41d19e7` |
+|---|---|---|
+| Other tenants' reads: p99 (failed) | 572 (23), 1,085 (23), 1,351 (72) | 264 (0), 312 (0), 431 (0) |
+| Lost tenants' reads | 4,122 (60), not captured, 4,731 (65) | 2,080 (6), 1,005 (0), 603 (0) |
+| First answers: median / p99; none failed | 124 / 297, not captured, 123 / 319 | 122 / 243, 121 / 297, 121 / 304 |
+| Those within 200 ms | 91%, not captured, 89% | 94%, 94%, 91% |

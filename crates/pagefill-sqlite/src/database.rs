@@ -323,12 +323,16 @@ impl Database {
         let started_at = Instant::now();
         let result = tokio::time::timeout(remaining_time, self.prefetch(workload)).await;
         let elapsed_time = started_at.elapsed();
-        *workload.prefetch_time.lock() += elapsed_time;
-        result.unwrap_or(MissStatistics {
+        let statistics = result.unwrap_or(MissStatistics {
             wait_count: 1,
             wait_time: elapsed_time,
             ..MissStatistics::default()
-        })
+        });
+        // Without a fetch, the statements have gained no time from the prefetch.
+        if statistics.wait_count > 0 {
+            *workload.prefetch_time.lock() += elapsed_time;
+        }
+        statistics
     }
 
     async fn run_prefetch_rounds(self: &Arc<Self>, workload: &Arc<Workload>) -> MissStatistics {

@@ -50,7 +50,7 @@ def check_restore(cluster: Cluster, is_control: bool) -> str:
         status, response = send_request(*request) if is_control else restore.result()
     delay_seconds = time.monotonic() - retired_at
     # A restore that runs on would commit once its delayed read ends.
-    time.sleep(0 if is_control else max(0, DELAY_MS / 1000 + 2 - delay_seconds))
+    time.sleep(0 if is_control else max(0, 2 * DELAY_MS / 1000 + 2 - delay_seconds))
     if not cluster.execute_sql("app", "SELECT 1 FROM t WHERE value = 'after'", token=token):
         raise BugFound(
             f"expected an error, but the retired key's token removed the row that followed `key reload` "

@@ -156,6 +156,7 @@ impl LeaseTable {
             registration: Mutex::default(),
             renewed_key_deadline: Mutex::default(),
             must_stop_write: false.into(),
+            has_stop_timer: false.into(),
             waiting_copies: Arc::default(),
         })
     }
@@ -228,6 +229,7 @@ pub(crate) struct RequestLease {
     renewed_key_deadline: Mutex<Duration>,
     /// Applies to the run of `registration`.
     must_stop_write: AtomicBool,
+    has_stop_timer: AtomicBool,
     /// Each repetition of the request that waits for its run holds a strong reference.
     waiting_copies: Arc<()>,
 }

@@ -10,7 +10,7 @@ use std::{
 use futures::future::{OptionFuture, join_all};
 use pagefill_protocol::settlement::{Settlement, Ticket, WriteTable};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::peers::{
@@ -24,8 +24,8 @@ use crate::peers::{
 const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A lost write that has committed may run for this long while another request waits for its end.
 const LOST_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// It may run this much longer if its router is only silent, since a short pause must not split a script.
-const SILENT_ROUTER_ALLOWANCE: Duration = Duration::from_secs(4);
+/// The same if its router is only silent, since a short pause must not split a script.
+const SILENT_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct State {
@@ -59,18 +59,30 @@ impl Write {
         }
     }
 
-    /// Stops the write's run after `LOST_WRITE_TIMEOUT`, unless its client is waiting again. The
+    /// Returns whether the write, whose client has been lost for `duration`, must stop.
+    fn is_overdue(&self, duration: Duration) -> bool {
+        let timeout = match self.deadline.is_none() && !self.lease.is_cancelled() {
+            true => SILENT_ROUTER_TIMEOUT,
+            false => LOST_WRITE_TIMEOUT,
+        };
+        duration >= timeout && Arc::strong_count(&self.lease.waiting_copies) == 1
+    }
+
+    /// Stops the write's run once it is overdue, unless its client waits again before that. The
     /// timer outlives the request that starts it, whose deadline may be earlier.
     fn spawn_stop_timer(self) {
+        if self.lease.has_stop_timer.swap(true, Relaxed) {
+            return;
+        }
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
-            sleep(LOST_WRITE_TIMEOUT).await;
-            if self.deadline.is_none() && !self.lease.is_cancelled() {
-                sleep(SILENT_ROUTER_ALLOWANCE).await;
+            let started_at = Instant::now();
+            while !self.is_awaited() {
+                if self.is_overdue(started_at.elapsed()) {
+                    return self.lease.stop_write();
+                }
+                sleep(WAITER_POLL_INTERVAL).await;
             }
-            while Arc::strong_count(&self.lease.waiting_copies) > 1 {
-                sleep(LOST_WRITE_TIMEOUT).await;
-            }
-            (self.lease.must_stop_write).fetch_or(!self.is_awaited(), Relaxed);
+            self.lease.has_stop_timer.store(false, Relaxed);
         }));
     }
 
@@ -188,6 +200,7 @@ impl RegisteredWrites {
         let writes = self.clone();
         let registration = Arc::new(WriteRegistration { writes, write });
         lease.must_stop_write.store(false, Relaxed);
+        lease.has_stop_timer.store(false, Relaxed);
         *lease.registration.lock() = Some(Arc::downgrade(&registration));
         registration
     }
