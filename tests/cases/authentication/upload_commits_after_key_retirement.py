@@ -42,7 +42,8 @@ def check_upload(cluster: Cluster, is_control: bool) -> str:
     cluster.admin_token = cluster.run_cli("token", "--admin", *cluster.auth_flags).stdout.strip()
     if is_control:
         connection.send(content[-1:])
-    status = connection.getresponse().status
+    response = connection.getresponse()
+    status, body = response.status, response.read()
     delay_seconds = time.monotonic() - retired_at
     # An upload that runs on would take this long at the store's rate.
     time.sleep(0 if is_control else max(0, STORAGE_SECONDS - delay_seconds))
@@ -52,7 +53,7 @@ def check_upload(cluster: Cluster, is_control: bool) -> str:
     except RequestError as error:
         assert error.code == "TENANT_NOT_FOUND", error
         # An upload that is stopped while it is being stored gets `OUTCOME_UNKNOWN`.
-        assert status in ([401] if is_control else [401, 500]), status
+        assert status == 401 or (not is_control and b"OUTCOME_UNKNOWN" in body), (status, body)
         return f"the upload got status {status}, and the tenant does not exist"
     assert status != 201 or delay_seconds > 2, "the upload ended too soon after `key reload`; raise ROW_COUNT"
     raise BugFound(

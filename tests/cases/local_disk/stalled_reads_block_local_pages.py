@@ -14,7 +14,9 @@ from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
 from support.cluster import SMALL_SERVER_FLAGS
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=502, expected_failure="expected a row within 8 s")]
+CASES = [
+    Case(bug=502, expected_failure="expected a row within 8 s", excluded="It needs the permission events of fanotify")
+]
 FAN_CLOEXEC, FAN_CLASS_CONTENT, FAN_MARK_ADD, FAN_ACCESS_PERM, FAN_ALLOW, AT_FDCWD = 1, 4, 1, 0x20000, 1, -100
 EVENT = struct.Struct("IBBHQii")
 TIMEOUT = 8

@@ -171,3 +171,42 @@ async fn prefetch_counts_toward_the_statement_timeout() {
     let message = result["error"]["message"].as_str().unwrap_or_default();
     assert!(message.contains("statement-timeout is 500ms"), "{result}");
 }
+
+/// Starts each pass after a delay.
+struct SlowQueue(Duration);
+
+impl PassScheduler for SlowQueue {
+    fn admits_optional_pass(&self, _: &Workload) -> bool {
+        true
+    }
+
+    fn admits_cpu_time(&self, _: Duration) -> bool {
+        true
+    }
+
+    fn run_pass(&self, _: &Workload, pass: Pass) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            tokio::time::sleep(self.0).await;
+            run_blocking(pass).await;
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetch_without_a_fetch_leaves_the_whole_statement_timeout() {
+    let (fixture, timeout) = (Fixture::new(SCHEMA).await, Duration::from_secs(5));
+    let sql = "
+        WITH RECURSIVE series (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1000)
+        SELECT max(name), count(*) FROM products, series WHERE id = 30000";
+    let database = fixture.open_standby(false).await;
+    database.prefetch(&create_workload(&[sql])).await;
+    database.set_pass_scheduler(Box::new(SlowQueue(timeout)));
+    let workload = create_workload(&[sql]);
+    let statistics = database.prefetch_within_timeout(&workload, None).await;
+    assert_eq!(statistics.wait_count, 0);
+    let (result, _) = execute_workload(database, workload, move |connection| {
+        connection.session.set_statement_timeout(Some(timeout));
+    })
+    .await;
+    assert_eq!(result["type"], "ok", "{result}");
+}
