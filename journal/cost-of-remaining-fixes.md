@@ -1,0 +1,25 @@
+# What the fixes of bugs 387 to 537 cost
+
+The main job did not get slower: [bug 480](bugs/480-standby-loads-delay-requests.md#before-and-after) has three alternating runs of `12fb6cc1` and `a41d19e7`. The fixes from bug 516 on came later, and were not timed. Each bug's entry has its details. Figures below are from dev builds on a loaded machine, and the other costs are counted by reading.
+
+| Bugs | Cost |
+|---|---|
+| 387, 388 | A script that has committed and lost its client is cancelled if others wait. It used to run to its end |
+| 491 | A drain discards a long schema change's work, once for each server of a rolling restart |
+| 238 | A shutdown's HTTP drain can take 19 s instead of 5 |
+| 407 | Writes that one WebSocket stream sends without waiting commit one by one |
+| 481 | A panic in background work ends the server. An input that causes one would end each server that takes its tenant |
+| 212 | `count(DISTINCT)` of 100 MB takes 10.5 s of CPU against 6.6, and `CREATE INDEX` 1.95 s against 1.72. Each temporary file takes up to 1 MiB of memory |
+| 440 | Up to `--wal-size` is overwritten each hour, and at a purge |
+| 455 | A listing for each collection that expires something. Under a clock lead, a PUT a minute for each committing tenant |
+| 399 | A background listing for each open or move of a `replicated` tenant with over 2,048 commits |
+| 258, 184 | `UNAVAILABLE` can take 5 s, and a failing takeover 60 s instead of 12 |
+| 489 | A prefetch that fetches pages counts toward the statement timeout |
+| 504 | `verify` reads every retained record and layer |
+| 508 | `query_many` takes one more round trip above 128 sets |
+| 397 | A clean build compiles SQLite once more |
+
+The protocol gained the peer message `ReceiptHeartbeat`, the field 127 of ping replies and the header `Pagefill-Final`. The bucket gained empty objects at `followers/`, `cluster/clock-leads/` and `T/deletion-EPOCH`. No stored format has a new version.
+
+## Bugs that the fixes caused
+Model-run checks of these fixes found 516 to 531, 533 and 535 to 537, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The regressions 523, 525 and 528 are open.
