@@ -21,6 +21,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The round trips of a takeover](takeover-round-trips.md)
 - [Leaf sketches](leaf-sketches.md)
 - [Fabricated values](fabricated-values.md)
+- [The time limits of a pass of run-ahead](pass-time-limits.md)
 - [Choosing a standby's pages by measured benefit](standby-selection.md)
 - [Running ahead across requests](statement-prediction.md)
 - [Reloading standbys after a rack loss](standby-reload.md)
