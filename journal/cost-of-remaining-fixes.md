@@ -22,4 +22,4 @@ The main job did not get slower: [bug 480](bugs/480-standby-loads-delay-requests
 The protocol gained the peer message `ReceiptHeartbeat`, the field 127 of ping replies and the header `Pagefill-Final`. The bucket gained empty objects at `followers/`, `cluster/clock-leads/` and `T/deletion-EPOCH`. No stored format has a new version.
 
 ## Bugs that the fixes caused
-Model-run checks of these fixes found 516 to 531, 533 and 535 to 537, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The regressions 523, 525 and 528 are open.
+Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The regressions 523, 525, 528 and 538 are open.
