@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BugFound, Case, Cluster, RequestError, run_case, wait_until
+from support.store import list_log_keys
 
 CASES = [Case(bug=10)]
 
@@ -28,11 +29,17 @@ def run_restore(cluster: Cluster, is_control: bool) -> str:
     time.sleep(2)
 
     pool = ThreadPoolExecutor(33)
-    cluster.set_store_faults({"kind": "stall", "client": owner.node_id, "method": "PUT", "key_contains": "/log/"})
+    log_keys = list_log_keys("app")
+    log_puts = {"method": "PUT", "key_contains": "/log/"}
+    # The seal of a takeover must not overtake that of the restore, which would then never have been applied.
+    takeover_faults = [{"kind": "unavailable", "client": server.node_id, **log_puts} for server in group[1:]]
+    cluster.set_store_faults({"kind": "stall", "client": owner.node_id, **log_puts}, *takeover_faults)
     restore = pool.submit(cluster.call_admin, "POST", "tenants/app/restore", {"txid": txid}, router)
     time.sleep(2)
     router.process.send_signal(signal.SIGSTOP)
     owner.stop_process()
+    cluster.set_store_faults(*takeover_faults)
+    wait_until(lambda: list_log_keys("app") != log_keys, "the seal of the restore")
     cluster.set_store_faults()
     wait_until(lambda: cluster.execute_sql("app", "SELECT v FROM t", via=standby) == [], "the restored state", 20)
 
