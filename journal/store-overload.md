@@ -162,6 +162,6 @@ A frozen process may return at any time, and must then find its revocations.
 | The link of a server, `import`, `restore` or `copy` is slow | Goes on while a download's bytes arrive, and while uploads together move 1 MB/s |
 | The store is slow or throttles at start | Waits, with a warning every 10 s. `/health` does not answer meanwhile |
 | No read has succeeded for 3 s, or 15 s under throttling, while most peers hold their leases | Passes its tenants on |
-| A commit has waited 5 s | Passes that tenant on only if a peer's test writes to its prefix succeed three times, and its own fail. They go to `log/` and, during a large commit's upload, also to `layers/`. A failing compaction alone [moves no tenant](bugs/261-write-probe-misses-layers-prefix.md#still-open) |
+| A commit has waited 5 s | Passes that tenant on only if a peer's test writes to its prefix succeed three times, and its own fail. They go to `log/` and, during a large commit's upload, also to `layers/`. [So they do](bugs/261-write-probe-misses-layers-prefix.md) while writes wait for a compaction |
 
 `pagefill-bench overload` measures the recovery. With 24 servers on one machine, it was immediate after 20 s of stalled prefixes, and took 10 s after 20 s in which every request was 1.7 s slower and the store ran out of descriptors. 120 servers also [recovered from repeated rack losses](hot-key-figures.md#repeated-losses-on-one-machine) under a bucket-wide limit of about two reads a second for each tenant. Lower limits have not been tried there.
