@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Placement without a planner](placement.md)
 - [Zones](zones.md)
 - [Slow servers](slow-servers.md)
+- [A loss during a recovery](loss-during-recovery.md)
 - [Failovers from servers that stall](stalling-servers.md)
 - [One budget for repair work](repair-budget.md)
 - [Overload after the loss of a zone](cpu-pressure.md)
@@ -106,6 +107,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One client core](client-core.md)
 - [Failover in the client core](client-failover.md)
 - [Idempotency keys](idempotency-keys.md)
+- [A deadline for every write](write-deadlines.md)
 - [SQLite's C API on a tenant](c-library.md)
 - [Adapters for Knex, MikroORM, SQLAlchemy and Django](orm-adapters.md)
 - [Refusing the drivers that lose data](refused-drivers.md)
