@@ -15,7 +15,7 @@
   | Deletion, restore in place | 5 s | `SQLITE_INTERRUPT`. A repetition would run the migration that the operator is undoing |
   | Balancer, slow server | None is cancelled | The tenant is not offered, and a planned move ends before it blocks transactions |
 
-  The period counts from the request's start, or from the caller's if that is earlier, so consecutive writes do not extend it.
+  The period counts from the request's start, or from the caller's wait for the lock if that is earlier, so consecutive writes do not extend it.
 - **Rejected:** the router could run the request again by itself. But it is often the stopping server, whose exit would then
   leave the client with an unknown outcome.
 - **Cost:** a drain discards the work of a schema change, which a rolling restart can do once for each server. A write on a

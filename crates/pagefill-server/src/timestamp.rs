@@ -37,7 +37,8 @@ impl TimeArgument {
                 let time_ms = now_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
                 UNIX_EPOCH + Duration::from_millis(time_ms - time_ms % MERGE_INTERVAL_MS)
             }
-            _ => self.resolve(now_ms),
+            // Peer messages cannot encode an earlier time.
+            _ => self.resolve(now_ms).max(UNIX_EPOCH),
         }
     }
 }

@@ -48,12 +48,10 @@ const DELETION_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// A move that nobody has asked for is abandoned if a schema change runs for this long.
 const SCHEMA_CHANGE_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Takes the write lock, for a caller that has been waiting since `started_at`. With a `cause`, it
-/// cancels the requests that outlast the grace period.
+/// Takes the write lock. With a `cause`, it cancels the requests that outlast the grace period.
 async fn take_write_lock(
     owner: &Owner,
     cause: Option<CancellationCause>,
-    started_at: Instant,
 ) -> Result<WriteGuard, FileError> {
     let Some(cause) = cause else {
         return owner.write_access.lock_behind_writers().await;
@@ -62,6 +60,7 @@ async fn take_write_lock(
         CancellationCause::Drain => DRAIN_GRACE_PERIOD,
         _ => DELETION_GRACE_PERIOD,
     };
+    let started_at = Instant::now();
     let lock = async {
         loop {
             let is_last_attempt = started_at.elapsed() >= grace_period;
@@ -137,7 +136,6 @@ impl Handovers {
             let message = format!("tenant {} is running a schema change", replica.tenant);
             return Err(ErrorKind::Unavailable.with_message(message));
         }
-        let started_at = Instant::now();
         owner
             .wait_for_transactions(TRANSACTION_TIMEOUTS[0], Streams::has_open_transaction)
             .await;
@@ -149,7 +147,7 @@ impl Handovers {
         owner
             .wait_for_transactions(RECENT_TRANSACTION_TIMEOUT, Streams::has_recent_transaction)
             .await;
-        let write_guard = take_write_lock(owner, cause, started_at).await?;
+        let write_guard = take_write_lock(owner, cause).await?;
         let txid = owner.commits.lock().last_txid;
         match timeout(DURABILITY_TIMEOUT, owner.wait_until_stored(replica, txid)).await {
             Ok(_) => Ok((stream_guard, write_guard)),
