@@ -78,8 +78,11 @@ Ten of the `cli` failures and six of the others are the two deterministic regres
 
 `transaction_continues_with_its_settings_savepoints_and_counters` failed in 3 of 32 runs at a load average of 90, and `client_of_one_seed_calls_the_owner_and_outlives_both` in 2 to 7 of 32. I suspected a second failover, but the logs of three failed runs had one takeover each, after the freeze. SIGSTOP stops a process only once the thread that receives it is scheduled, so its other threads could finish the transaction, and the temporary table was then rightly lost. `Server::freeze` now waits for the stop.
 
+## A race that the stand-in did not always open
+
+`startup_check_refuses_conditional_writes_that_are_not_atomic` twice missed the first race, and refused the store in the second with another message. The stand-in's `check_then_write` writes at a random time within the request's latency, so as early as 5 ms after the check. Only the first writer has an open connection, so on a busy machine its write could precede every other check. A mock now holds that write until a second check has passed.
+
 ## What still depends on time
 
-- `startup_check_refuses_conditional_writes_that_are_not_atomic` needs 16 writes to arrive within 200 ms. With a stall every 0.7 s it once missed the first race and refused the store in the second, with another message. It passed 32 of 32 runs without stalls.
 - `commit_without_bucket` and `lost_reply_keeps_the_epoch_and_open_transactions` fail if a stall changes the group between their last status and their write's end.
 - A process that is stopped for 3 s loses its tenants in any test.

@@ -56,11 +56,17 @@ async fn idle_connection_is_closed_but_a_slower_request_is_answered() {
 async fn check_then_write_rejects_a_later_write_but_not_a_concurrent_one() {
     let (store, client) = start_store(Config::zero_latency().with_first_byte_ms(200, 200)).await;
     store.set_faults(vec![Fault::new(FaultKind::CheckThenWrite)]);
-    let path = Path::from("key");
-    let create = || client.put_opts(&path, "x".into(), PutMode::Create.into());
-    let results = join_all((0..16).map(|_| create())).await;
-    assert!(results.iter().flatten().count() > 1);
-    assert_contains(create().await.unwrap_err(), "PreconditionFailed");
+    // A write follows its check after a random time, which can be too short for a second writer.
+    for index in 0..20 {
+        let path = Path::from(format!("key{index}"));
+        let create = || client.put_opts(&path, "x".into(), PutMode::Create.into());
+        let results = join_all((0..16).map(|_| create())).await;
+        assert_contains(create().await.unwrap_err(), "PreconditionFailed");
+        if results.iter().flatten().count() > 1 {
+            return;
+        }
+    }
+    panic!("at most one of the concurrent writes succeeded, for each of 20 keys");
 }
 
 #[tokio::test]

@@ -5,9 +5,13 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use axum::{Router, http::StatusCode, response::IntoResponse};
+use axum::{
+    Router,
+    http::{HeaderMap, Method, StatusCode},
+    response::IntoResponse,
+};
 use pagefill_store::{CreateOutcome, Priority, Store, StoreError, StoreOptions, Tuning};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::Barrier};
 
 /// Answers with each of `replies` in turn, and then with the last. Returns the request count too.
 async fn start_mock(replies: &[(u16, &str)]) -> (Store, Arc<AtomicUsize>) {
@@ -27,12 +31,40 @@ async fn start_mock_with_replies(
         let index = counter.fetch_add(1, Ordering::Relaxed);
         replies[index.min(replies.len() - 1)].clone()
     });
+    (start_mock_with_router(router).await, request_count)
+}
+
+async fn start_mock_with_router(router: Router) -> Store {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
     let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
-    let store = Store::connect(&options, Tuning::default()).unwrap();
-    (store, request_count)
+    Store::connect(&options, Tuning::default()).unwrap()
+}
+
+/// The first write's check passes, and its write waits until one more check has passed. The
+/// stand-in's `CheckThenWrite` waits for a random time instead, which the second writer can miss.
+#[tokio::test]
+async fn startup_check_refuses_conditional_writes_that_are_not_atomic() {
+    let (check_count, barrier) = (Arc::new(AtomicUsize::new(0)), Arc::new(Barrier::new(2)));
+    let router = Router::new().fallback(async move |method: Method, headers: HeaderMap| {
+        if headers.contains_key("if-none-match") {
+            if check_count.fetch_add(1, Ordering::Relaxed) >= 2 {
+                let body = "<Error><Code>PreconditionFailed</Code></Error>";
+                return (StatusCode::PRECONDITION_FAILED, body).into_response();
+            }
+            barrier.wait().await;
+        }
+        match method {
+            Method::PUT => [("etag", "\"1\"")].into_response(),
+            // The deletion of the probes is not retried after this.
+            _ => StatusCode::FORBIDDEN.into_response(),
+        }
+    });
+    let store = start_mock_with_router(router).await;
+    let error = store.check_requirements().await.unwrap_err();
+    let expected = "2 of 16 concurrent writes with If-None-Match succeeded";
+    assert!(error.to_string().contains(expected), "{error}");
 }
 
 /// S3 reports a denied key of a bulk delete inside a 200 response.
@@ -182,11 +214,7 @@ async fn empty_truncated_pages_extend_the_timeout_of_a_listing() {
         };
         format!("<ListBucketResult>{elements}</ListBucketResult>")
     });
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, router).into_future());
-    let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
-    let store = Store::connect(&options, Tuning::default()).unwrap();
+    let store = start_mock_with_router(router).await;
     let (entries, directories) = tokio::join!(
         store.list("a", Priority::Commit),
         store.list_directories("a", Priority::Commit)
@@ -216,10 +244,6 @@ async fn repeated_pages_after_an_error_extend_the_timeout_of_a_listing() {
         };
         Ok(format!("<ListBucketResult>{elements}</ListBucketResult>"))
     });
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, router).into_future());
-    let options = StoreOptions::for_stand_in("s3://bucket", &endpoint);
-    let store = Store::connect(&options, Tuning::default()).unwrap();
+    let store = start_mock_with_router(router).await;
     assert_eq!(store.list("a", Priority::Commit).await.unwrap(), []);
 }
