@@ -102,6 +102,6 @@ A model that had not written these changes compared each with its earlier versio
 
 Of 300 seeds each, `store-cutoff` 41 and `server-loss` 173 and 260 failed with and without those changes; see bugs 197 and 143.
 
-## Not diagnosed
+## A file that the audit missed
 
-- One long fault run missed a file in `audit_tenant`, while the logs show a planned move. By reading, the audit takes `database_path` before its restore, and a server can delete that file once the tenant has left it. Not reproduced: after a drain the file remained for 20 s, and after 15 moves for balance for 95 s, which was as long as they were watched.
+One long fault run missed a file in `audit_tenant`, while the logs show a planned move. The audit takes `database_path` before its restore. After a drain that file remained for 20 s, and after 15 moves for balance for 95 s, which was as long as they were watched. But an owner that was paused, and whose successor had committed, renamed it to `pages.incomplete` within 0.2 s. That is the manual's rule for a file that is not whole, and the likely cause. The audit now compares the next owner's file if the first is gone and the epoch has changed.

@@ -121,25 +121,33 @@ pub fn compare_files(
 /// Completes the fill of a tenant that receives no writes, and requires that the owner's file equals
 /// an eager restore, which passes `integrity_check` and `pagefill verify`. Returns the restored file.
 pub async fn audit_tenant(deployment: &Deployment, tenant: &str) -> Result<PathBuf> {
-    let status = deployment.complete_fill(tenant, FILL_TIMEOUT).await?;
-    ensure!(
-        status.missing_page_count == Some(0),
-        "a complete tenant has missing pages: {status:?}"
-    );
-    let local_path = status
-        .database_path
-        .context("a complete tenant has no database_path")?;
     let restored_path =
         deployment.build_path(&format!("{tenant}-restored-{:08x}.db", fastrand::u32(..)));
+    let mut status = deployment.complete_fill(tenant, FILL_TIMEOUT).await?;
     deployment
         .location
         .restore_tenant(tenant, &restored_path)
         .await?;
     deployment.location.verify_tenant(tenant).await?;
-    tokio::task::spawn_blocking(move || {
-        check_integrity(&restored_path)?;
-        compare_files(&local_path, &restored_path, |_, _| {}).context(FileMismatch)?;
-        Ok(restored_path)
-    })
-    .await?
+    let path = restored_path.clone();
+    tokio::task::spawn_blocking(move || check_integrity(&path)).await??;
+    loop {
+        ensure!(
+            status.missing_page_count == Some(0),
+            "a complete tenant has missing pages: {status:?}"
+        );
+        let local_path =
+            (status.database_path).context("a complete tenant has no database_path")?;
+        let paths = [local_path.clone(), restored_path.clone()];
+        let comparison =
+            tokio::task::spawn_blocking(move || compare_files(&paths[0], &paths[1], |_, _| {}));
+        let Err(error) = comparison.await? else {
+            return Ok(restored_path);
+        };
+        // A stall can move the tenant at any time, and its former owner then renames the file.
+        if local_path.exists() || deployment.get_status(tenant).await?.epoch == status.epoch {
+            return Err(error.context(FileMismatch));
+        }
+        status = deployment.complete_fill(tenant, FILL_TIMEOUT).await?;
+    }
 }
