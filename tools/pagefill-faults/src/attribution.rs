@@ -131,6 +131,8 @@ impl FailedRequest {
             }
             // Drivers and the proxy repeat a write under its key until they reach the tenant.
             OutcomeUnknown if request.may_commit => &[Outage],
+            // No request queues that long for the CPU, so this one has waited for the write lock.
+            Overloaded if is_direct && duration >= LOCK_TIMEOUT => &[Outage],
             Overloaded => &[Outage, CpuShortage],
             Unavailable if request.is_action => &[Takeover],
             Unavailable => &[Outage],

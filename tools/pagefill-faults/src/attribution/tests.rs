@@ -148,3 +148,13 @@ fn busy_machine_explains_only_the_errors_of_a_short_stall() {
         );
     }
 }
+
+#[test]
+fn busy_machine_does_not_explain_a_timeout_of_the_write_lock() {
+    for (server_index, expected) in [(3, false), (0, true)] {
+        let fixture = Fixture::new(Fault::Kill, &[server_index], true);
+        let mut request = fixture.build_request("OVERLOADED", WRITE);
+        request.period.end = request.period.start + LOCK_TIMEOUT;
+        assert_eq!(request.is_explained_by(&fixture.timeline), expected);
+    }
+}
