@@ -12,6 +12,7 @@ use std::time::Duration;
 use faulty_disk::{DiskFault, inject_fault};
 use futures::future::join_all;
 use pagefill_format::TenantName;
+use pagefill_hrana::{PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
 use serde_json::{Value, json};
 use support::{execute_sql, start_cluster};
@@ -43,7 +44,7 @@ async fn statement_that_waits_for_a_temporary_file_fails_and_releases_the_write_
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (_network, nodes) = start_cluster(directory.path(), 1).await;
     let node = &nodes[0];
-    let tenants = ["a", "b", "c", "d"].map(|name| name.parse::<TenantName>().unwrap());
+    let tenants = ["a", "b", "c", "d", "cursor"].map(|name| name.parse::<TenantName>().unwrap());
     for tenant in &tenants {
         node.tenants.create_tenant(tenant).await.unwrap();
         execute_sql(node, tenant, CREATE_TABLE).await.unwrap();
@@ -65,20 +66,39 @@ async fn statement_that_waits_for_a_temporary_file_fails_and_releases_the_write_
     };
     let stalled_requests =
         join_all((tenants.iter().zip(cases)).map(|(tenant, case)| list_codes(tenant, case.0)));
+    let steps =
+        ["BEGIN", INSERT, "SELECT * FROM item", "COMMIT"].map(|sql| json!({"stmt": {"sql": sql}}));
+    let batch = serde_json::from_value(json!({"steps": steps})).unwrap();
+    let request = PipelineRequest {
+        baton: None,
+        requests: vec![StreamRequest::SpoolBatch { batch }, StreamRequest::Close],
+    };
+    let stalled_cursor = node.execute(&tenants[cases.len()], request, Access::ReadWrite);
     let other_writes = async {
-        (timeout(TIMEOUT, fault.wait_for_stalled_calls(cases.len())).await).unwrap();
+        (timeout(TIMEOUT, fault.wait_for_stalled_calls(tenants.len())).await).unwrap();
         let writes = (tenants.iter()).map(|tenant| execute_sql(node, tenant, INSERT));
         for result in timeout(TIMEOUT, join_all(writes)).await.unwrap() {
             result.unwrap();
         }
     };
-    let (codes, ()) = tokio::join!(timeout(TIMEOUT, stalled_requests), other_writes);
+    let (codes, cursor_body, ()) = tokio::join!(
+        timeout(TIMEOUT, stalled_requests),
+        timeout(TIMEOUT, stalled_cursor),
+        other_writes
+    );
+    let cursor_body = cursor_body.expect("the cursor has waited for the disk");
+    let response: Value = serde_json::from_slice(&cursor_body.unwrap()).unwrap();
+    assert_eq!(
+        response["results"][0]["error"]["code"], "SQLITE_IOERR",
+        "{response}"
+    );
     assert_eq!(
         codes.expect("a request has waited for the disk"),
         cases.map(|case| case.1)
     );
     drop(fault);
-    for (tenant, (.., row_count)) in tenants.iter().zip(cases) {
+    let row_counts = cases.iter().map(|case| case.2).chain([0]);
+    for (tenant, row_count) in tenants.iter().zip(row_counts) {
         let state = execute_sql(node, tenant, READ_STATE).await.unwrap();
         let expected = format!("{} rows, 1 objects, ok", 4001 + row_count);
         assert!(state.contains(&expected), "{state}");

@@ -240,8 +240,13 @@ mod tests {
         assert_eq!(served.len(), 500);
         assert!(!refused.is_empty());
         // The limit falls from 2 s after the first 5 s.
-        assert!(served[..400].iter().all(|delay| delay.as_millis() < 2100));
-        assert!(served[490..].iter().all(|delay| delay.as_millis() < 300));
+        for (start_ms, max_delay_ms) in [(0, 2020), (7500, 520), (8500, 220), (9500, 120)] {
+            let max_delay = served[start_ms / 20..].iter().max().unwrap();
+            assert!(
+                max_delay.as_millis() <= max_delay_ms,
+                "{max_delay:?} after {start_ms} ms"
+            );
+        }
     }
 
     #[test]

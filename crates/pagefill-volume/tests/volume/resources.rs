@@ -11,7 +11,7 @@ use crate::{faulty_disk::*, server::*, support::*};
 
 const MEMORY_BYTES: u64 = 256 << 10;
 /// By then the store client has given up a read that gets no answer.
-const FETCH_FAILURE_DELAY: Duration = Duration::from_secs(120);
+const FETCH_FAILURE_DELAY: Duration = Duration::from_secs(15);
 
 fn create_limits(budget: ResourceBudget) -> Arc<BackgroundLimits> {
     Arc::new(BackgroundLimits::new(budget))
