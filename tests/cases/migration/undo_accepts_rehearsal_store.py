@@ -5,15 +5,12 @@ advises. The cutover then creates the tenant in the original cluster. The undo n
 Expected: a refusal, as in bug 346. `--control` makes the copies before the follower starts.
 """
 
-import sqlite3
-
-from harness import BugFound, Case, Cluster, run_case, wait_until
+from harness import Case, Cluster, run_case, wait_until
 from support.backup import COPY_BUCKET, run_copy, start_server_on_bucket
 from support.cluster import SMALL_SERVER_FLAGS
-from support.migration import open_database, run_cutover, start_import, start_litestream
+from support.migration import check_single_writer, open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 from support.store import build_store_flags
-from support.tenant import try_statement
 
 CASES = [Case(bug=472)]
 
@@ -41,16 +38,7 @@ def check_writers(cluster: Cluster, is_control: bool) -> str:
     run_cutover(cluster, path)
     assert follower.wait(60) == 0
     undo = cluster.run_cli("cutover", "--undo", path, *build_store_flags("rehearsal"), check=False)
-    try:
-        open_database(path).execute("INSERT INTO t VALUES ('source')")
-        source_outcome = "ok"
-    except sqlite3.Error as error:
-        source_outcome = str(error)
-    tenant_outcome = try_statement(cluster, "INSERT INTO t VALUES ('tenant')", via=server) or "ok"
-    summary = f"undo status {undo.returncode}, write to the source: {source_outcome}, to the tenant: {tenant_outcome}"
-    if source_outcome == tenant_outcome == "ok":
-        raise BugFound(f"expected at most one side to accept writes: {summary}")
-    return summary
+    return check_single_writer(cluster, server, path, undo.returncode)
 
 
 run_case(check_writers)

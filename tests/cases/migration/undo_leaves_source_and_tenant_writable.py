@@ -6,17 +6,15 @@ the store is down during a follower's cutover, the undo is forced while the foll
 `--control` names the right store, or stops the follower first.
 """
 
-import sqlite3
 import sys
 import time
 
-from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
+from harness import Case, Cluster, Resources, run_case, wait_until
 from support.backup import start_server_on_bucket
 from support.cluster import SMALL_SERVER_FLAGS
-from support.migration import open_database, run_cutover, start_import, start_litestream
+from support.migration import check_single_writer, open_database, run_cutover, start_import, start_litestream
 from support.processes import read_log
 from support.store import build_store_flags
-from support.tenant import try_statement
 
 CASES = [Case(bug=346), Case(bug=346, flags="--force")]
 RESOURCES = Resources(seconds=70)
@@ -47,16 +45,7 @@ def check_writers(cluster: Cluster, is_control: bool) -> str:
         assert follower.wait(60) == 0
         store_flags = cluster.store_flags if is_control else build_store_flags("staging")
         undo = cluster.run_cli("cutover", "--undo", path, *store_flags, check=False)
-    try:
-        open_database(path).execute("INSERT INTO t VALUES ('source')")
-        source_outcome = "ok"
-    except sqlite3.Error as error:
-        source_outcome = str(error)
-    tenant_outcome = try_statement(cluster, "INSERT INTO t VALUES ('tenant')", via=server) or "ok"
-    summary = f"undo status {undo.returncode}, write to the source: {source_outcome}, to the tenant: {tenant_outcome}"
-    if source_outcome == tenant_outcome == "ok":
-        raise BugFound(f"expected at most one side to accept writes: {summary}")
-    return summary
+    return check_single_writer(cluster, server, path, undo.returncode)
 
 
 run_case(check_writers)

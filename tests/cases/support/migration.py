@@ -12,7 +12,8 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from harness import BINARY, STORE_URL, Cluster, wait_until
+from harness import BINARY, STORE_URL, BugFound, Cluster, Server, wait_until
+from support.tenant import try_statement
 
 LITESTREAM_BINARY = os.environ.get("LITESTREAM_BINARY", "litestream")
 OLD_BINARY = os.environ.get("PAGEFILL_OLD_BINARY", "pagefill-0.1.0")
@@ -92,3 +93,17 @@ def run_old_cli(cluster: Cluster, *arguments: Any) -> str:
     if result.returncode != 0:
         raise RuntimeError(f"{command[1:]} exited with {result.returncode}: {result.stderr[-500:]}")
     return result.stdout.strip()
+
+
+def check_single_writer(cluster: Cluster, server: Server, path: Path, undo_status: int) -> str:
+    """Require that the source at `path` and the tenant `app` do not both accept a write after an undo."""
+    try:
+        open_database(path).execute("INSERT INTO t VALUES ('source')")
+        source_outcome = "ok"
+    except sqlite3.Error as error:
+        source_outcome = str(error)
+    tenant_outcome = try_statement(cluster, "INSERT INTO t VALUES ('tenant')", via=server) or "ok"
+    summary = f"undo status {undo_status}, write to the source: {source_outcome}, to the tenant: {tenant_outcome}"
+    if source_outcome == tenant_outcome == "ok":
+        raise BugFound(f"expected at most one side to accept writes: {summary}")
+    return summary

@@ -49,10 +49,10 @@ async fn crash_group() -> (Cluster, [usize; 3], usize) {
     (cluster, group, outsider)
 }
 
-#[tokio::test(start_paused = true)]
-async fn old_copy_of_one_log_does_not_decide_while_a_member_is_unresponsive() {
+/// Crashes a group with 5 unshipped rows, and restarts its witness from a copy that has the first.
+async fn restart_witness_from_old_copy() -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::start(3, Durability::Replicated).await;
-    let group @ [owner, standby, witness] = cluster.get_group(0).await;
+    let group @ [owner, _, witness] = cluster.get_group(0).await;
     // The first commit is followed by a mark, and the next mark is 2 s later.
     cluster.insert_rows(owner, 1).await;
     sleep(Duration::from_millis(100)).await;
@@ -61,6 +61,12 @@ async fn old_copy_of_one_log_does_not_decide_while_a_member_is_unresponsive() {
     cluster.insert_rows(owner, 4).await;
     cluster.crash_servers(&group);
     cluster.start_server(witness, Some(&old_copy)).await;
+    (cluster, group)
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_of_one_log_does_not_decide_while_a_member_is_unresponsive() {
+    let (mut cluster, [owner, standby, witness]) = restart_witness_from_old_copy().await;
     cluster.start_server(standby, None).await;
     cluster.assert_tail_is_missing(witness).await;
     cluster.restart_server(owner).await;
@@ -70,15 +76,7 @@ async fn old_copy_of_one_log_does_not_decide_while_a_member_is_unresponsive() {
 
 #[tokio::test(start_paused = true)]
 async fn old_copy_of_one_log_does_not_decide_after_the_loss_of_the_others() {
-    let mut cluster = Cluster::start(3, Durability::Replicated).await;
-    let group @ [owner, standby, witness] = cluster.get_group(0).await;
-    cluster.insert_rows(owner, 1).await;
-    sleep(Duration::from_millis(100)).await;
-    let old_copy = cluster.directory.path().join("old");
-    copy_files(&cluster.get_wal_directory(witness), &old_copy);
-    cluster.insert_rows(owner, 4).await;
-    cluster.crash_servers(&group);
-    cluster.start_server(witness, Some(&old_copy)).await;
+    let (mut cluster, [owner, standby, witness]) = restart_witness_from_old_copy().await;
     for index in [owner, standby] {
         cluster.start_server(index, None).await;
     }
