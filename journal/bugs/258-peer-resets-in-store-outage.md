@@ -35,5 +35,5 @@
 
 ## What remains
 
-- While the store denies requests, resets that last over 5 s still fail the requests that have waited that long.
+- While the store denies requests, resets that last over 5 s still fail the requests that have waited that long. The expected failure is `tests/cases/object_store/long_peer_resets_in_denied_store.py`.
 - As a symmetric partition ends in a store outage, a server can wrongly log that others reach the store.

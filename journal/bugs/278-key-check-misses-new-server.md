@@ -9,4 +9,4 @@
 - **Test:** `key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack` in
   `crates/pagefill-cluster/tests/revocation.rs`.
 - **Cost:** one listing on each server that removes a key. In a store outage the key stays valid for up to 2 s longer.
-- **Limits:** the check still passes for a peer that does not answer, or that registers after the listing.
+- **Limits:** the check still passes for a peer that does not answer, or that registers after the listing. The first has an expected failure in the same file.

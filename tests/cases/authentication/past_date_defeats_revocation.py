@@ -4,7 +4,7 @@ For a few seconds, the store's `Date` is one hour behind. The operator revokes t
 deletes the tenant. Once `Date` is correct again, the earlier token reads the tenant, or the next tenant of its name.
 Expected: the token is refused, or with `--restart` the operation fails with a clock error. `--control` leaves
 `Date` correct. With `--restart`, the server starts under the wrong `Date`. With `--future`, `Date` is one hour ahead,
-and the next tenant's token must work.
+and the next tenant's token must work. With `--create-early`, that tenant is created before `Date` is correct again.
 """
 
 import sys
@@ -20,6 +20,7 @@ CASES = [
     Case(bug=449, flags="--delete"),
     Case(bug=449, flags="--delete --restart"),
     Case(bug=449, flags="--delete --future"),
+    Case(bug=449, flags="--delete --future --create-early", expected_failure="a new token, got .*refuses all tokens"),
 ]
 DATE_OFFSET_SECONDS = 3600 if "--future" in sys.argv else -3600
 
@@ -38,10 +39,15 @@ def check_token(cluster: Cluster, is_control: bool) -> str:
         if "--restart" not in sys.argv or "the store's clock is" not in str(error):
             raise
         return f"the operation failed with {error.code}"
-    shift_date(cluster, 0)
-    if is_deletion:
+    if is_early := "--create-early" in sys.argv:
         cluster.call_admin("PUT", "tenants/app")
-    new_token = issue_token(cluster, "app")
+    shift_date(cluster, 0)
+    if is_deletion and not is_early:
+        cluster.call_admin("PUT", "tenants/app")
+    try:
+        new_token = issue_token(cluster, "app")
+    except RequestError as error:
+        raise BugFound(f"expected a new token, got {error}") from error
     if (result := try_statement(cluster, "CREATE TABLE secret(value)", token=new_token)) != []:
         raise BugFound(f"expected the new token to work, got {result}")
     result = try_statement(cluster, "SELECT value FROM secret", token=token)

@@ -49,7 +49,7 @@ impl Cluster {
         }
     }
 
-    fn stall_listings(&self, index: usize) {
+    pub fn stall_listings(&self, index: usize) {
         self.network.stores.lock()[&self.processes[index].address]
             .config_mut(|config| config.wait_list_per_call = STALL_DURATION);
     }

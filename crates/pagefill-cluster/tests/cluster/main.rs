@@ -30,6 +30,7 @@ mod handover;
 mod idle_closure;
 mod idle_tenant;
 mod keys;
+mod keys_in_outage;
 mod large_transactions;
 mod late_activation;
 mod late_requests;

@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use pagefill_cluster::{ClusterKey, ErrorKind, Grant, KeyId, KeySource, Node, NodeOptions};
+use pagefill_cluster::{
+    ClusterKey, ErrorKind, Grant, KeyId, KeySource, Node, NodeOptions, RequestError,
+};
 use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
@@ -259,9 +261,9 @@ impl KeySource for SeededKey {
     fn adopt_keys(&self, _: &[ClusterKey]) {}
 }
 
+/// Replaces the only key on server 0 of two, of which `unreachable_id` refuses connections.
 /// Only servers that use TCP have keys, so time is real.
-#[tokio::test]
-async fn key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack() {
+async fn replace_only_key(unreachable_id: &str) -> Result<(), RequestError> {
     #[derive(clap::Parser)]
     struct Arguments {
         #[command(flatten)]
@@ -269,7 +271,10 @@ async fn key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack(
     }
     let (directory, store) = (TempDir::new().unwrap(), Store::new_in_memory());
     let key = Arc::new(SeededKey(1.into()));
-    let start_node = async |id: &str, advertise| {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let refusing_address = socket.local_addr().unwrap().to_string();
+    let start_node = async |id: &str| {
         let data_directory = directory.path().join(id);
         let arguments = [
             "test",
@@ -281,18 +286,26 @@ async fn key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack(
         ];
         let Arguments { options } = clap::Parser::parse_from(arguments);
         let options = NodeOptions {
-            advertise,
+            advertise: (id == unreachable_id).then(|| refusing_address.clone()),
             ..options
         };
         Node::start(store.clone(), options, key.clone()).await
     };
-    // This socket refuses connections, so the first server misses the start of the second.
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let address = socket.local_addr().unwrap().to_string();
-    let node = start_node("0", Some(address)).await.unwrap();
-    let _peer = start_node("1", None).await.unwrap();
+    let node = start_node("0").await.unwrap();
+    let _peer = start_node("1").await.unwrap();
     key.0.store(2, Relaxed);
-    let error = node.keys.reload_keys().await.unwrap_err();
+    node.keys.reload_keys().await
+}
+
+#[tokio::test]
+async fn key_reload_keeps_the_only_key_of_a_server_that_the_cached_members_lack() {
+    // The first server misses the start of the second.
+    let error = replace_only_key("0").await.unwrap_err();
     assert!(error.message.contains("no key that server 1"), "{error}");
+}
+
+#[tokio::test]
+async fn expected_failure_of_bug_278_key_reload_removes_the_only_key_of_an_unreachable_server() {
+    let result = replace_only_key("1").await;
+    result.expect("bug 278 is fixed; make this test require a refusal");
 }

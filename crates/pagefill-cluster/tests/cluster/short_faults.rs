@@ -116,3 +116,26 @@ async fn hot_read_after_a_failure_needs_no_store_request() {
         }
     }
 }
+
+/// Crashes the owner in a store outage, and reads while the witness's vote takes `vote_delay`.
+async fn read_with_late_vote(vote_delay: Duration) -> Option<u64> {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    cluster.insert_rows(witness, 1).await;
+    assert_eq!(cluster.count_rows(witness).await.unwrap(), 1);
+    sleep(SECOND / 2).await;
+    (0..3).for_each(|index| cluster.set_store_delay(index, STALL_DURATION));
+    cluster.crash_servers(&[owner]);
+    let link = [witness, standby].map(|index| cluster.processes[index].address.clone());
+    (cluster.network.reply_delays.lock()).insert(link, vote_delay);
+    let result = timeout(2 * SECOND, cluster.count_rows(standby)).await;
+    result.ok().map(Result::unwrap)
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_hot_read_waits_for_the_store_after_a_late_vote() {
+    assert_eq!(read_with_late_vote(SECOND / 20).await, Some(1));
+    // The standby revokes a witness that does not promise within 100 ms.
+    let row_count = read_with_late_vote(SECOND / 5).await;
+    assert_eq!(row_count, None, "make this test require the answer");
+}
