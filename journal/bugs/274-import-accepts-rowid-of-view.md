@@ -42,11 +42,13 @@ renamed statement that fails is now refused too if its text has the name inside 
 This rule on tokens only has to err toward refusal, as the name is rare there. It accepts a rowid in an `INSERT`'s column list, after `AS`, and outside the query.
 It newly refuses `SELECT rowid FROM t JOIN v`. Of 940 random schemas that differ, the import accepted 4: views that fail with an error in the tenant.
 
-Those failed in both modes, which the check took for a view that fails in the source too. It now refuses one whose error has a rowid name, such as
+The rule first missed a join whose last table ended the statement, as it expected two tokens after the separator. A model-run check of the
+operator's tools found that; the case is `tests/cases/migration/import_misses_join_at_end_of_statement.py`.
+
+Those four failed in both modes, which the check took for a view that fails in the source too. It now refuses one whose error has a rowid name, such as
 `SELECT oid FROM u JOIN (u JOIN t)`. Of 900 random views that work in 3.40.1 and fail in a current SQLite, `0059abb1` accepted 259, and this accepts none.
 
-**The build option** is in `.cargo/config.toml`, which `cargo build`, `cargo test`, `cargo install --path` and the Dockerfile read.
-`cargo install --git` does not, and the environment overrides it, so the binary checks its options at start. A test that links SQLite without
+**The build option** is set by `pagefill-amalgamation`. A test that links SQLite without
 the binary's `main` has the mode on.
 
 # Earlier fixes, up to `0fdca77`

@@ -19,9 +19,9 @@ enum Join {
 /// `scope` starts with `SELECT` or `UPDATE`.
 fn find_join(scope: &[Token]) -> Option<Join> {
     let (mut join, mut is_in_from) = (None, false);
-    for window in scope.windows(4) {
-        let [previous, token, next, after_next] = window else {
-            unreachable!("a window has four tokens")
+    for (index, window) in scope.windows(3).enumerate() {
+        let [previous, token, next] = window else {
+            unreachable!("a window has three tokens")
         };
         if token.depth != scope[0].depth {
             continue;
@@ -33,7 +33,8 @@ fn find_join(scope: &[Token]) -> Option<Join> {
         let is_separator = is_any_keyword(token.text, &["JOIN"]) || is_in_from && token.text == ",";
         if (is_from || is_separator)
             && next.text == "("
-            && !is_any_keyword(after_next.text, &["SELECT", "WITH", "VALUES"])
+            && !(scope.get(index + 3))
+                .is_some_and(|first| is_any_keyword(first.text, &["SELECT", "WITH", "VALUES"]))
         {
             return Some(Join::Parenthesized);
         }
