@@ -109,11 +109,12 @@ async function fetchPipeline(request, pragmas, timeoutMs, { mayCommit, hasSchema
   const [post, url] = [createPost(request), new URL(request.url)];
   const isWholeStream = mayCommit && !pipeline.baton && pipeline.requests.at(-1).type === "close";
   const deadline = new Deadline(timeoutMs, hasSchemaChange);
-  // A proxy that answers at all reports the loss of the tenant's owner by itself.
-  const sendPing = (/** @type {import("./write.js").RequestDeadline} */ deadline) =>
+  // A proxy that has the request reports the loss of the tenant's owner by itself.
+  /** @type {import("./write.js").Ping} */
+  const sendPing = (addedHeaders, deadline) =>
     deadline.limitRequest(async (signal) => {
       const response = await fetch(new URL("../v3", url), {
-        headers: request.headers,
+        headers: { ...Object.fromEntries(request.headers), ...addedHeaders },
         redirect: "manual",
         signal,
       });

@@ -11,6 +11,7 @@ const { isUnsentRequest } = require("./error.js");
  * @typedef {{ status: number, headers: Headers, text: string, code?: string }} Reply
  * @typedef {(url: URL, headers: Record<string, string>, body: string, deadline: RequestDeadline, checkProgress?: ProgressCheck) => Promise<Reply>} Post
  * @typedef {(deadline: RequestDeadline) => Promise<boolean>} ProgressCheck
+ * @typedef {(headers: Record<string, string>, deadline: RequestDeadline) => Promise<boolean>} Ping
  * @typedef {{ timeMs: number, receivedAt: number, position: string | null, isProxy: boolean }} Origin
  */
 
@@ -201,7 +202,7 @@ async function sendWithDeadline(post, url, body, origin, deadline) {
  * @param {string} body
  * @param {boolean} isWholeStream Whether the pipeline opens and closes its stream.
  * @param {RequestDeadline} deadline
- * @param {ProgressCheck} [sendPing] Only for a request that cannot commit. It renews `deadline` in a
+ * @param {Ping} [sendPing] Only for a request that cannot commit. It renews `deadline` in a
  *   proxy's transaction, which has no key.
  * @returns {Promise<Reply>} It rejects only if the outcome is unknown, or the request has not left.
  */
@@ -213,7 +214,8 @@ async function sendWrite(post, url, body, isWholeStream, deadline, sendPing) {
       return createRefusal(`the write was not sent: ${origin}`);
     }
     if (origin.isProxy && sendPing) {
-      return post(url, {}, body, deadline, sendPing);
+      const headers = { "pagefill-request-id": randomUUID() };
+      return post(url, headers, body, deadline, (pingDeadline) => sendPing(headers, pingDeadline));
     }
     if (origin.isProxy && !isWholeStream) {
       const reply = await sendWithDeadline(post, url, body, origin, deadline);

@@ -138,7 +138,8 @@ fn add_sql_endpoints(state: AppState, routes: Router) -> Router {
     let mut sql_router = sql::build_router().with_state(state.clone());
     if state.backend.get_local().is_none() {
         let forwarding = from_fn_with_state(state.clone(), sql::forward_driver_request);
-        sql_router = sql_router.route_layer(forwarding);
+        let tracking = from_fn_with_state(Default::default(), sql::track_running_request);
+        sql_router = sql_router.route_layer(forwarding).route_layer(tracking);
     }
     routes
         .merge(sql_router)

@@ -13,7 +13,7 @@ from support.http_relay import DelayedRequest, HttpRelay, hold_connection
 from support.proxy import start_proxy
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=525), Case(bug=525, flags="--proxy", expected_failure="got no result in 20 s")]
+CASES = [Case(bug=525), Case(bug=525, flags="--proxy")]
 
 PROGRAM = """
 const connection = { url: process.env.URL, timeoutMs: 3000 };

@@ -16,7 +16,9 @@ use axum::Router;
 use axum::routing::{get, post};
 
 pub(crate) use self::buffered_backend::{BufferedBackend, Upstream};
-pub(crate) use self::http::{RefusalLog, answer_pipeline_request, forward_driver_request};
+pub(crate) use self::http::{
+    RefusalLog, answer_pipeline_request, forward_driver_request, track_running_request,
+};
 pub(crate) use self::token_confirmation::BodyBudget;
 use crate::AppState;
 

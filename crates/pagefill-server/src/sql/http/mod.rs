@@ -8,6 +8,7 @@ mod keys;
 mod pipeline;
 mod refusal_log;
 mod refused_drivers;
+mod running_requests;
 mod scheduling;
 mod v1;
 
@@ -21,6 +22,7 @@ pub(crate) use self::forwarding::forward_driver_request;
 pub(super) use self::keys::parse_limits;
 pub(crate) use self::pipeline::answer_pipeline_request;
 pub(crate) use self::refusal_log::RefusalLog;
+pub(crate) use self::running_requests::track_running_request;
 use crate::{ApiError, AppState};
 
 /// Returns the endpoints below a tenant's base URL.
