@@ -2,7 +2,6 @@
 
 - **Status:** closed, because the driver is [refused](../refused-drivers.md). The workarounds and cases below that served only that driver are deleted.
 - **Found by:** a model-run check of the clients.
-- **Case:** `tests/cases/clients/python_script_with_open_savepoint_is_lost.py`, an expected failure.
 - **Symptom:** `executescript("SAVEPOINT a; INSERT ...")` and `commit()` raise nothing, and store nothing. A file stores the row.
 - **Cause:** `libsql` 0.1.11 sends the script with `get_autocommit` and `close`. The server fails it (bug 125), but
   `Connection.executescript` discards every error, also that of a refused or lost request. `commit()` sends a request only if

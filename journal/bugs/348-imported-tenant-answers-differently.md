@@ -14,4 +14,4 @@
 - **The margin** is 2^-62 of the number. It covers each of the 220 in a million random numbers that 3.46.1 rounds wrongly, and the 27 in 200,000 of 3.40.1. A first margin of 2^-64 missed a third of the former.
 - **Cost:** about 1 in 300 random numbers with six decimals is refused, whichever version wrote the file. A file from `pagefill restore` that uses the servers' functions needs the flag.
 - **No fix is possible** where the file equals one that must be accepted: an application's replacement of a function or collation of SQLite itself that no index uses, the application's own queries, and the terms of a contentless index under `--accept-unverified-fts`. A default may round differently in new rows, as a literal in a query does.
-- **Expected failure:** `imported_tenant_answers_differently.py --builtin-function`.
+- **Expected failure:** `imported_tenant_answers_differently.py --builtin-function`. Its source file has the same bytes with and without the replaced `lower`, and its view then has one row and none. No import can give both answers.
