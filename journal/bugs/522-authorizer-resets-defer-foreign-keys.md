@@ -5,4 +5,6 @@
 - **Symptom:** PHP's `SQLite3::exec('PRAGMA defer_foreign_keys = ON; BEGIN; ...')` failed on a foreign key that a file defers.
 - **Cause:** the C library read the schema, and ran its guard, before the script's `BEGIN`. The end of either read's transaction reset the pragma.
 - **Fix:** while the pragma is pending, a request ends after `BEGIN` or `SAVEPOINT`, so that the schema is read inside the transaction.
-- **Test:** `tests/cases/clients/authorizer_resets_defer_foreign_keys.py`.
+- **Other resets:** a query without a table ended the pragma through its guard, and now [has none](523-authorizer-makes-staged-write-conflict.md). A guard before a write ended it too, so that `RESTRICT` applied; the two now share a transaction. After its own read of the schema, the library sets the pragma again.
+- **A missing reset:** in every driver, an empty transaction was never sent, and left the pragma on. `BEGIN` is now sent at once while it is pending.
+- **Tests:** `authorizer_resets_defer_foreign_keys.py` and `authorizer_changes_results.py`, in `tests/cases/clients/`.

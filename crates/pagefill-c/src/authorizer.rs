@@ -20,6 +20,7 @@ use crate::error::{Error, Result};
 use crate::handle::open_memory_database;
 use crate::options::configure_option;
 use crate::rows::prepare_statement;
+use crate::temporary_schema::TemporarySchema;
 
 /// The version alone can repeat with another schema, after a restore in place.
 const VERSION_SQL: &str = "SELECT (SELECT schema_version FROM pragma_schema_version) || ' ' || total(length(sql)) \
@@ -77,6 +78,8 @@ pub struct Authorizer {
     definitions: Option<HashSet<Definition>>,
     /// The result of [`FUNCTION_SQL`], or empty.
     functions: Vec<Row>,
+    /// Absent until it is needed, and once it may be outdated.
+    pub temporary_schema: Option<TemporarySchema>,
     /// Whether the callback has returned `SQLITE_IGNORE` for the current statement.
     has_ignored_action: bool,
 }
@@ -152,6 +155,17 @@ pub fn is_stale_schema(error: &Error) -> bool {
     error.get_message().contains(&*STALE_SCHEMA_MARKER)
 }
 
+/// Returns whether `sql` has succeeded on `database`, which must be open.
+pub unsafe fn execute_locally(database: *mut ffi::sqlite3, sql: &str) -> bool {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        prepare_statement(database, sql).is_ok_and(|statement| {
+            ffi::sqlite3_step(statement);
+            ffi::sqlite3_finalize(statement) == ffi::SQLITE_OK
+        })
+    }
+}
+
 /// Returns a statement of stock SQLite with the actions of `statement`, which can be in the server's dialect.
 fn translate_statement<'a>(statement: &ParsedStatement<'a>) -> Cow<'a, str> {
     if statement.kind == StatementKind::BeginReadOnly {
@@ -180,13 +194,14 @@ impl Authorizer {
             version: None,
             definitions: None,
             functions: Vec::new(),
+            temporary_schema: None,
             has_ignored_action: false,
         }
     }
 
     /// Must follow a change of the temporary schema, and a rollback.
     pub fn invalidate_schema(&mut self) {
-        self.version = None;
+        (self.version, self.temporary_schema) = (None, None);
     }
 
     pub fn has_schema(&self) -> bool {
@@ -239,7 +254,8 @@ impl Authorizer {
             self.reset_schema()?;
         }
         // This permits the names of SQLite's own tables.
-        self.set_option(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true);
+        // SAFETY: the database is open.
+        unsafe { configure_option(self.database, ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1) };
         let mut pending = Vec::new();
         for stage in definitions.chunk_by(|first, second| first.stage == second.stage) {
             pending.extend(stage.iter().filter(|new| !old_definitions.contains(new)));
@@ -250,20 +266,10 @@ impl Authorizer {
         Ok(true)
     }
 
-    fn set_option(&self, option: c_int, is_enabled: bool) {
-        // SAFETY: the database is open.
-        unsafe { configure_option(self.database, option, is_enabled.into()) };
-    }
-
     /// Returns whether `sql` has succeeded on the copy.
     fn execute_locally(&self, sql: &str) -> bool {
         // SAFETY: the database is open.
-        unsafe {
-            prepare_statement(self.database, sql).is_ok_and(|statement| {
-                ffi::sqlite3_step(statement);
-                ffi::sqlite3_finalize(statement) == ffi::SQLITE_OK
-            })
-        }
+        unsafe { execute_locally(self.database, sql) }
     }
 
     /// Gives the copy the schema that the authorized `statement` will leave. Returns false if only the
@@ -330,22 +336,30 @@ impl Authorizer {
         self.define_functions()
     }
 
+    /// `is_temporary` means that [`Self::temporary_schema`] covers `statement`.
     pub fn authorize_statement(
         &mut self,
         statement: &ParsedStatement,
         has_foreign_keys: bool,
+        is_temporary: bool,
     ) -> Result<()> {
-        if self.database.is_null() {
+        if self.database.is_null() && !is_temporary {
             self.reset_schema()?;
         }
-        let database = self.database;
+        let temporary_schema = self.temporary_schema.as_ref().filter(|_| is_temporary);
+        let database = temporary_schema.map_or(self.database, |schema| schema.database);
         self.has_ignored_action = false;
-        self.set_option(ffi::SQLITE_DBCONFIG_ENABLE_FKEY, has_foreign_keys);
         // The server checks what such a statement changes.
         let is_from_dump = statement.sql.ends_with(DUMP_COMMENT);
-        self.set_option(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_from_dump);
+        let options = [
+            (ffi::SQLITE_DBCONFIG_ENABLE_FKEY, has_foreign_keys),
+            (ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_from_dump),
+        ];
         // SAFETY: the database is open, and only `forward_action` uses `self` during the compilation.
         unsafe {
+            for (option, is_enabled) in options {
+                configure_option(database, option, is_enabled.into());
+            }
             ffi::sqlite3_set_authorizer(database, Some(forward_action), ptr::from_mut(self).cast());
             let result = prepare_statement(database, &*translate_statement(statement));
             ffi::sqlite3_set_authorizer(database, None, ptr::null_mut());

@@ -9,7 +9,8 @@ use std::rc::Rc;
 use libsqlite3_sys as ffi;
 use pagefill_client::{Description, QueryResult, Statement, Value};
 use pagefill_hrana::lexer::{
-    ParsedStatement, StatementKind, is_any_keyword, parse_statements, split_tokens,
+    ParsedStatement, StatementKind, creates_temporary_object, is_any_keyword, parse_statements,
+    split_tokens,
 };
 use pagefill_hrana::pragma::PragmaKind;
 
@@ -23,6 +24,7 @@ use crate::location::{Location, check_link_file};
 use crate::options::Options;
 use crate::quoting::{requote_names, restore_names};
 use crate::raw_sql::report_invalid_sql;
+use crate::temporary_schema::{TEMPORARY_SCHEMA_SQL, TemporarySchema};
 
 const MAX_DESCRIPTION_COUNT: usize = 2048;
 /// Longer statements are rarely repeated.
@@ -134,31 +136,77 @@ impl Connection {
         let Some(authorizer) = &mut self.authorizer else {
             return Ok(false);
         };
+        let had_deferral = self.remote.has_pending_deferral();
         let query = |sql: &str| Ok(self.executor.block_on(self.remote.execute(sql, ()))?.rows);
         let has_changed = authorizer.refresh_schema(query)?;
         self.authorizer_count += u64::from(has_changed);
+        self.restore_deferral(had_deferral)?;
         Ok(has_changed)
     }
 
-    fn authorize_locally(&mut self, statement: &ParsedStatement) -> Result<()> {
+    /// Must follow a read of the library's own, whose end resets `defer_foreign_keys` outside a transaction.
+    fn restore_deferral(&mut self, had_deferral: bool) -> Result<()> {
+        if had_deferral && !self.remote.has_pending_deferral() && !self.is_in_transaction() {
+            let request = self.remote.execute("PRAGMA defer_foreign_keys = ON", ());
+            self.executor.block_on(request)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there is an authorizer, and `statement` uses no objects but temporary ones.
+    fn is_temporary_statement(&mut self, statement: &ParsedStatement) -> Result<bool> {
+        self.check_process()?;
+        let Some(authorizer) = &mut self.authorizer else {
+            return Ok(false);
+        };
+        let has_objects = self.remote.has_created_temporary_object();
+        let is_candidate = match statement.kind {
+            StatementKind::Read => true,
+            StatementKind::RowWrite => has_objects,
+            // With IF EXISTS, another kind compiles without its table.
+            kind => kind == StatementKind::SchemaWrite && creates_temporary_object(statement.sql),
+        };
+        if !is_candidate {
+            return Ok(false);
+        }
+        if let Some(schema) = &authorizer.temporary_schema {
+            return Ok(schema.covers_statement(statement.sql));
+        }
+        let (had_deferral, mut rows) = (self.remote.has_pending_deferral(), Vec::new());
+        if has_objects {
+            let query = self.remote.execute(TEMPORARY_SCHEMA_SQL, ());
+            rows = self.executor.block_on(query)?.rows;
+        }
+        let schema = (authorizer.temporary_schema).insert(TemporarySchema::new(&rows)?);
+        let is_temporary = schema.covers_statement(statement.sql);
+        self.restore_deferral(had_deferral)?;
+        Ok(is_temporary)
+    }
+
+    fn authorize_locally(&mut self, statement: &ParsedStatement, is_temporary: bool) -> Result<()> {
         let Some(authorizer) = &mut self.authorizer else {
             return Ok(());
         };
         let has_foreign_keys = self.options.is_enabled(ffi::SQLITE_DBCONFIG_ENABLE_FKEY);
-        let authorize = || authorizer.authorize_statement(statement, has_foreign_keys);
+        let authorize =
+            || authorizer.authorize_statement(statement, has_foreign_keys, is_temporary);
         // SAFETY: `database` outlives the connection.
         unsafe { run_without_access(self.database, authorize) }
     }
 
     /// As in SQLite, a success can be one on an earlier schema, which the execution then detects.
     pub fn authorize_statement(&mut self, statement: &ParsedStatement) -> Result<()> {
-        self.check_process()?;
+        if self.is_temporary_statement(statement)? {
+            return self.authorize_locally(statement, true);
+        }
         let uses_schema = uses_schema(statement.kind);
         if uses_schema && !self.authorizer.as_ref().is_none_or(Authorizer::has_schema) {
             self.refresh_schema()?;
         }
-        match self.authorize_locally(statement) {
-            Err(_) if uses_schema && self.refresh_schema()? => self.authorize_locally(statement),
+        match self.authorize_locally(statement, false) {
+            Err(_) if uses_schema && self.refresh_schema()? => {
+                self.authorize_locally(statement, false)
+            }
             result => result,
         }
     }
@@ -185,20 +233,22 @@ impl Connection {
         let (is_in_transaction, mut has_current_schema) = (self.is_in_transaction(), false);
         for (index, statement) in statements.iter().enumerate() {
             authorization.statement_count = index;
-            let mut guard = None;
-            if !has_current_schema && uses_schema(statement.kind) {
-                if self.needs_own_guard(statement) {
-                    break;
-                }
-                if let Err(error) = self.refresh_schema() {
-                    authorization.error = Some(error);
-                    break;
-                }
-                guard = (self.authorizer.as_ref().filter(|_| !is_in_transaction))
-                    .map(Authorizer::create_guard);
-                has_current_schema = true;
+            let needs_schema = !has_current_schema && uses_schema(statement.kind);
+            if needs_schema && self.needs_own_guard(statement) {
+                break;
             }
-            if let Err(error) = self.authorize_locally(statement) {
+            let (mut guard, mut is_temporary) = (None, false);
+            let mut authorize = || {
+                is_temporary = needs_schema && self.is_temporary_statement(statement)?;
+                if needs_schema && !is_temporary {
+                    self.refresh_schema()?;
+                    guard = (self.authorizer.as_ref().filter(|_| !is_in_transaction))
+                        .map(Authorizer::create_guard);
+                    has_current_schema = true;
+                }
+                self.authorize_locally(statement, is_temporary)
+            };
+            if let Err(error) = authorize() {
                 authorization.error = Some(error);
                 break;
             }
@@ -209,12 +259,13 @@ impl Connection {
             let may_end_snapshot = is_in_transaction
                 && matches!(statement.kind, StatementKind::End | StatementKind::Release);
             // Outside the transaction, a read of the schema would reset a pending `defer_foreign_keys`.
-            let begins_deferral = self.remote.get_setting("defer_foreign_keys") == Some(1)
+            let begins_deferral = self.remote.has_pending_deferral()
                 && !has_current_schema
                 && (statement.kind.is_begin() || statement.kind == StatementKind::Savepoint);
             let apply = |authorizer: &mut Authorizer| authorizer.apply_statement(statement);
             if may_end_snapshot
                 || begins_deferral
+                || (is_temporary && statement.kind == StatementKind::SchemaWrite)
                 || (index + 1 < statements.len() && !self.authorizer.as_mut().is_some_and(apply))
             {
                 break;
@@ -234,7 +285,10 @@ impl Connection {
         if self.authorizer.is_none() {
             return self.execute_statement(statement, arguments, None);
         }
-        let has_guard = uses_schema(statement.kind) && statement.kind != StatementKind::Vacuum;
+        let has_guard = uses_schema(statement.kind)
+            && statement.kind != StatementKind::Vacuum
+            && !self.is_temporary_statement(statement)?;
+        let had_deferral = self.remote.has_pending_deferral();
         for _ in 0..MAX_SCHEMA_RETRY_COUNT {
             if *authorizer_count != Some(self.authorizer_count) {
                 self.authorize_statement(statement)?;
@@ -243,7 +297,10 @@ impl Connection {
             let guard =
                 (self.authorizer.as_ref().filter(|_| has_guard)).map(Authorizer::create_guard);
             match self.execute_statement(statement, arguments.clone(), guard) {
-                Err(error) if is_stale_schema(&error) => _ = self.refresh_schema()?,
+                Err(error) if is_stale_schema(&error) => {
+                    self.refresh_schema()?;
+                    self.restore_deferral(had_deferral)?;
+                }
                 result => return result,
             }
         }
@@ -333,7 +390,8 @@ impl Connection {
         guard: Option<Guard>,
     ) -> Result<QueryResult> {
         let is_end = statement.kind == StatementKind::End;
-        if self.is_in_transaction() {
+        let was_in_transaction = self.is_in_transaction();
+        if was_in_transaction {
             self.commit_error = None;
         } else if is_end && let Some(error) = self.commit_error.clone() {
             if !statement.is_full_rollback() {
@@ -351,7 +409,7 @@ impl Connection {
             }
             result => result,
         };
-        self.finish_request();
+        self.finish_request(was_in_transaction && result.is_err());
         result
     }
 
@@ -433,12 +491,13 @@ impl Connection {
             may_wait_for_lock: (statements.iter())
                 .any(|statement| may_wait_for_lock(statement.kind)),
         };
+        let was_in_transaction = self.is_in_transaction();
         let result = (self.handlers).await_request(self.remote.execute_script(&sql), traits);
         self.commit_error
             .take_if(|_| statements.iter().any(|statement| statement.kind.is_begin()));
         self.copy_last_insert_rowid(false);
         self.copy_settings(statements);
-        self.finish_request();
+        self.finish_request(was_in_transaction && result.is_err());
         result
     }
 
@@ -448,9 +507,13 @@ impl Connection {
         kind == StatementKind::Read || (self.is_in_transaction() && kind.is_write())
     }
 
-    fn finish_request(&mut self) {
+    /// A failure in a transaction can roll back its temporary objects, as `OR ROLLBACK` does.
+    fn finish_request(&mut self, has_failed_in_transaction: bool) {
         if !self.is_in_transaction() {
             self.handlers.set_writer(false);
+            if has_failed_in_transaction {
+                self.invalidate_schema();
+            }
         }
     }
 

@@ -23,3 +23,4 @@ mod raw_sql;
 mod rows;
 mod script;
 mod statement;
+mod temporary_schema;

@@ -78,7 +78,10 @@ impl Connection {
         let Statement(stmt) = Statement::new(sql, parameters);
         let has_parameters = !stmt.args.is_empty() || !stmt.named_args.is_empty();
         match (Control::parse(sql), self.is_in_transaction()) {
-            (Some(Control::DeferredBegin), false) if !has_parameters => {
+            // Even the end of an empty transaction resets a pending deferral.
+            (Some(Control::DeferredBegin), false)
+                if !has_parameters && !self.has_pending_deferral() =>
+            {
                 self.stream.queue_begin(TransactionMode::Deferred)
             }
             (Some(Control::Commit), true) if !has_parameters => self.commit().await?,
@@ -113,11 +116,23 @@ impl Connection {
     }
 
     /// Returns whether a request with `statement` is certain to hold the tenant's write lock from its
-    /// start to its end.
+    /// start to its end, so that a guard needs no transaction. It does need one to keep a pending deferral.
     pub fn takes_write_lock(&self, statement: &str) -> bool {
-        classify_statement(statement).is_write()
-            && !creates_temporary_object(statement)
-            && !self.stream.has_created_temporary_object()
+        !self.has_pending_deferral()
+            && match classify_statement(statement) {
+                StatementKind::RowWrite => !self.has_created_temporary_object(),
+                kind => kind.is_write() && !creates_temporary_object(statement),
+            }
+    }
+
+    /// Returns whether a statement may have created one, even if it is gone again.
+    pub fn has_created_temporary_object(&self) -> bool {
+        self.stream.has_created_temporary_object()
+    }
+
+    /// Returns whether `defer_foreign_keys` is on for the next transaction.
+    pub fn has_pending_deferral(&self) -> bool {
+        self.get_setting("defer_foreign_keys") == Some(1)
     }
 
     /// Runs `statements` in one request, and stops at the first that fails. All or none of them are

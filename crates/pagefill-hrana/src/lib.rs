@@ -18,3 +18,7 @@ pub use error::{CommitState, Error, has_interrupt_error};
 pub use protocol::*;
 pub use sql_text::SqlText;
 pub use value::Value;
+
+/// Ends a transaction whose only write is one INSERT, UPDATE or DELETE, and leaves `changes()` and
+/// `total_changes()` as that statement would outside a transaction.
+pub const AUTOCOMMIT_SQL: &str = "COMMIT /* pagefill: autocommit */";

@@ -238,6 +238,19 @@ impl Executor {
         result
     }
 
+    /// Must follow [`pagefill_hrana::AUTOCOMMIT_SQL`], before which the stream had `earlier`. In autocommit
+    /// mode SQLite sets a write's count after its commit, in which a full-text index runs writes of its own.
+    pub fn set_autocommit_counters(&self, earlier: Counters, error: Option<&Error>) {
+        let mut counters = self.get_counters();
+        counters.change_count = earlier.change_count;
+        // The changes of its triggers still count.
+        if error.is_some_and(|error| error.code == "SQLITE_CONSTRAINT") {
+            let count = std::mem::take(&mut counters.change_count);
+            counters.total_change_count = counters.total_change_count.saturating_sub(count);
+        }
+        self.set_counters(counters);
+    }
+
     /// Calls `run`, which runs a statement of `kind`. If that is a write that `changes()` has aborted,
     /// gives the connection the stream's count, or one that stands for an unset count, and calls `run` again.
     pub fn run_with_exact_changes<T>(

@@ -87,6 +87,7 @@ impl StoredSql {
     }
 
     /// Returns whether `requests` only run or describe queries, and so change nothing in their stream.
+    /// They may do so in a deferred transaction that they also end.
     pub fn has_only_queries(&self, requests: &[StreamRequest]) -> bool {
         use StreamRequest::{Batch, Describe, Execute, GetAutocommit, Sequence};
         // A driver appends this read to each request while the setting is on.
@@ -100,11 +101,18 @@ impl StoredSql {
                 Execute { .. } | Batch { .. } | Sequence(_) | Describe(_) | GetAutocommit
             )
         });
+        let mut leaves_transaction = false;
         self.visit_statements(requests, |sql, _| {
-            has_only_queries &= (sql.iter_statements())
-                .all(|statement| matches!(statement.kind, StatementKind::Read | DEFERRAL_QUERY));
+            for statement in sql.iter_statements() {
+                match statement.kind {
+                    StatementKind::Read | DEFERRAL_QUERY => {}
+                    StatementKind::Begin => leaves_transaction = true,
+                    StatementKind::End => leaves_transaction = false,
+                    _ => return has_only_queries = false,
+                }
+            }
         });
-        has_only_queries
+        has_only_queries && !leaves_transaction
     }
 
     /// Returns the total length of the SQL texts that `requests` may execute or describe.

@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use pagefill_hrana::{Changes, Error, Stmt};
+use pagefill_hrana::{AUTOCOMMIT_SQL, Changes, Error, Stmt};
 use rusqlite::TransactionState as LockState;
 
 use crate::client_patterns::is_object_begin;
@@ -143,10 +143,14 @@ impl Executor {
         if had_schema_change || statement.is_schema_change() {
             self.begin_schema_change(statement.sql);
         }
+        let earlier_counters = (statement.sql == AUTOCOMMIT_SQL).then(|| self.get_counters());
         let result = self.run_in_transaction(|executor| match executor.transaction.log.take() {
             Some(log) => executor.run_with_log(log, statement, stmt, sink),
             None => executor.execute_statement(statement, stmt, sink),
         });
+        if let Some(counters) = earlier_counters {
+            self.set_autocommit_counters(counters, result.as_ref().err());
+        }
         self.request.has_unlogged_statement |= self.transaction.log.is_none();
         self.transaction.has_schema_change &=
             (had_schema_change || result.is_ok()) && !self.connection.is_autocommit();

@@ -1,25 +1,31 @@
 """With PHP's `SQLite3`, a transaction that fills a temporary table and then copies it fails with `SQLITE_BUSY`.
 
 The transaction has read no table of the tenant, and another connection commits to an unrelated table. On a file in
-WAL mode it commits. `--control` uses PDO, which sets no authorizer.
+WAL mode it commits. With `--script` the transaction also creates the table, and fills it with scripts. `--control` uses
+PDO, which sets no authorizer.
 """
+
+import sys
 
 from harness import BugFound, Case, Cluster, run_case
 from support.c_library import build_library_environment, create_link_file
 from support.driver_programs import run_program, write_file
 from support.tenant import start_tenant
 
-CASES = [Case(bug=523, expected_failure="got .*database is locked")]
+CASES = [Case(bug=523), Case(bug=523, flags="--script")]
 
 PROGRAM = """<?php
 $database = $argv[2] == 'PDO' ? new PDO("sqlite:$argv[1]") : new SQLite3($argv[1]);
 if ($database instanceof SQLite3) $database->enableExceptions(true);
 $database->exec('PRAGMA journal_mode = WAL; CREATE TABLE items(name); CREATE TABLE visits(id)');
-$database->exec('CREATE TEMP TABLE staging(name)');
-$database->exec('BEGIN');
+$statements = ['CREATE TEMP TABLE staging(name)', 'BEGIN'];
+$database->exec(implode(';', $argv[3] ? array_reverse($statements) : $statements));
 $insertion = $database->prepare('INSERT INTO staging VALUES (?)');
 $insertion->bindValue(1, str_repeat('x', 10000));
-for ($index = 0; $index < 150; $index++) $insertion->execute();
+for ($index = 0; $index < 150; $index++) {
+    $sql = "INSERT INTO staging VALUES ('" . str_repeat('x', 10000) . "'); SELECT count(*) FROM staging";
+    $argv[3] ? $database->exec($sql) : $insertion->execute();
+}
 // Another process, because its write may wait for this transaction.
 $code = '(new PDO("sqlite:$argv[1]"))->exec("INSERT INTO visits VALUES (1)");';
 $writer = proc_open([PHP_BINARY, '-r', $code, $argv[1]], [], $pipes);
@@ -37,8 +43,9 @@ try {
 def check_transaction(cluster: Cluster, is_control: bool) -> str:
     link_path = create_link_file(cluster, start_tenant(cluster))
     command, class_name = ["php", write_file(cluster, "program.php", PROGRAM)], "PDO" if is_control else "SQLite3"
-    expected = run_program([*command, cluster.directory / "local.db", class_name])
-    actual = run_program([*command, link_path, class_name], build_library_environment(cluster))
+    arguments = [class_name, str(int("--script" in sys.argv))]
+    expected = run_program([*command, cluster.directory / "local.db", *arguments])
+    actual = run_program([*command, link_path, *arguments], build_library_environment(cluster))
     if actual != expected:
         raise BugFound(f"expected {expected!r}, as on a file, got {actual!r}")
     return actual

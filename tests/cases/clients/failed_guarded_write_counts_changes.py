@@ -8,7 +8,7 @@ from support.c_library import build_library_environment, create_link_file
 from support.driver_programs import run_program, write_file
 from support.tenant import start_tenant
 
-CASES = [Case(bug=528, expected_failure="got .*'changes': 1")]
+CASES = [Case(bug=528)]
 
 PROGRAM = """<?php
 $database = new SQLite3($argv[1]);

@@ -12,13 +12,12 @@ from harness import BugFound, Case, Cluster, run_case
 from support.c_library import Database, SqliteError
 from support.tenant import start_tenant
 
-CASES = [
-    Case(bug=524, expected_failure="got .*STATE_LOST"),
-    Case(bug=524, flags="--deferral"),
-]
+CASES = [Case(bug=524), Case(bug=524, flags="--deferral")]
 
 SQLITE_INTERRUPT = 9
-SLOW_QUERY = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT max(n) FROM numbers"
+# Only a query that reads the tenant has a guard.
+SLOW_QUERY = """WITH RECURSIVE numbers(n) AS (SELECT count(*) FROM sqlite_schema UNION ALL SELECT n + 1 FROM numbers)
+    SELECT max(n) FROM numbers"""
 AUTHORIZER = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_int, *[ctypes.c_char_p] * 4)(lambda *_: 0)
 
 

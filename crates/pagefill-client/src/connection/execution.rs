@@ -2,7 +2,8 @@
 
 use std::iter::Peekable;
 
-use pagefill_hrana::{BatchCond, SqlSource, Stmt, StreamRequest};
+use pagefill_hrana::lexer::{StatementKind, classify_statement};
+use pagefill_hrana::{AUTOCOMMIT_SQL, BatchCond, SqlSource, Stmt, StreamRequest};
 
 use super::Connection;
 use crate::codec::{RequestResult, StepResult};
@@ -148,7 +149,13 @@ impl Connection {
         };
         let has_savepoint = options.atomicity == Atomicity::Savepoint;
         let begin = (queued_mode.or(own_transaction)).map(TransactionMode::get_sql);
-        let commit = own_transaction.map(|_| "COMMIT");
+        let is_row_write = |sql| classify_statement(sql) == StatementKind::RowWrite;
+        let is_autocommit_write =
+            options.atomicity == Atomicity::Snapshot && list_texts(&statements).any(is_row_write);
+        let commit = own_transaction.map(|_| match is_autocommit_write {
+            true => AUTOCOMMIT_SQL,
+            false => "COMMIT",
+        });
         let texts = (begin.into_iter().chain(options.stored_sql))
             .chain(list_texts(&statements))
             .chain(commit);
@@ -209,7 +216,11 @@ impl Connection {
                     let step_results = result.step_results.drain(statement_range);
                     return Ok(step_results.flatten().collect());
                 };
-                let error = result.get_step_error(index).cloned().map(Error::from);
+                // A deferred foreign key also undoes the rows that OR FAIL has kept.
+                let commit_error = (result.get_step_error(step_count - 1))
+                    .filter(|error| is_autocommit_write && error.code == "SQLITE_CONSTRAINT");
+                let error = commit_error.or(result.get_step_error(index));
+                let error = error.cloned().map(Error::from);
                 let report_skip = || Error::new("OUTCOME_UNKNOWN", "a statement has no result");
                 (index, error.unwrap_or_else(report_skip), is_aborted)
             }

@@ -17,7 +17,7 @@ use crate::replication::owner::Owner;
 pub(crate) struct StreamConnection {
     /// Present until it is moved out.
     connection: Option<Connection>,
-    /// If present, dropping it suspends the stream again instead.
+    /// If present, dropping it outside a transaction suspends the stream again instead.
     pub reservation: Option<Reservation>,
 }
 
@@ -74,6 +74,7 @@ impl Drop for StreamConnection {
         if let Some(reservation) = self.reservation.as_ref()
             && let Some(owner) = reservation.owner.upgrade()
             && !std::thread::panicking()
+            && !connection.session.is_in_transaction()
         {
             let sessions = owner.get_sessions();
             (sessions.streams).restore_stream(reservation.stream_id, connection);

@@ -1,0 +1,77 @@
+//! An empty local copy of a connection's temporary objects, without those of the tenant.
+//!
+//! A statement that needs no more is authorized on it, and has no guard. A read of the tenant's schema
+//! would give its transaction a snapshot, and outside one would reset `defer_foreign_keys`.
+
+use std::ffi::CStr;
+use std::ptr;
+
+use libsqlite3_sys as ffi;
+use pagefill_client::Row;
+
+use crate::authorizer::execute_locally;
+use crate::error::Result;
+use crate::handle::open_memory_database;
+use crate::rows::prepare_statement;
+
+/// Each definition, and whether it may be missing from the copy, as a trigger on a table of the tenant is.
+/// A virtual table can read the tenant, and is omitted.
+pub const TEMPORARY_SCHEMA_SQL: &str = "
+    SELECT iif(type = 'index', sql, 'CREATE TEMP' || substr(sql, 7)), type = 'trigger' FROM temp.sqlite_schema
+    WHERE sql NOT LIKE 'CREATE VIRTUAL TABLE %' AND substr(name, 1, 7) <> 'sqlite_' ORDER BY rowid";
+
+pub struct TemporarySchema {
+    pub database: *mut ffi::sqlite3,
+    is_complete: bool,
+}
+
+impl TemporarySchema {
+    /// `rows` is the result of [`TEMPORARY_SCHEMA_SQL`].
+    pub fn new(rows: &[Row]) -> Result<Self> {
+        let mut schema = Self {
+            database: ptr::null_mut(),
+            is_complete: true,
+        };
+        // SAFETY: the field is writable, and the database is open afterwards.
+        unsafe {
+            open_memory_database(&mut schema.database, 0)?;
+            ffi::sqlite3_set_authorizer(schema.database, None, ptr::null_mut());
+            for row in rows {
+                let (sql, is_optional): (String, bool) = (row.get(0)?, row.get(1)?);
+                schema.is_complete &= execute_locally(schema.database, &sql) || is_optional;
+            }
+        }
+        Ok(schema)
+    }
+
+    /// Returns whether `sql` compiles to a program that does not open `main`.
+    pub fn covers_statement(&self, sql: &str) -> bool {
+        // SAFETY: the database is open, and a text is used before the next step.
+        unsafe {
+            let Ok(program) = prepare_statement(self.database, format!("EXPLAIN {sql}")) else {
+                return false;
+            };
+            let opens_main = || {
+                let opcode = ffi::sqlite3_column_text(program, 1);
+                opcode.is_null()
+                    || (CStr::from_ptr(opcode.cast()) == c"Transaction"
+                        && ffi::sqlite3_column_int(program, 2) == 0)
+            };
+            let code = loop {
+                match ffi::sqlite3_step(program) {
+                    ffi::SQLITE_ROW if !opens_main() => {}
+                    code => break code,
+                }
+            };
+            ffi::sqlite3_finalize(program);
+            self.is_complete && code == ffi::SQLITE_DONE
+        }
+    }
+}
+
+impl Drop for TemporarySchema {
+    fn drop(&mut self) {
+        // SAFETY: the database is null or open, and has no statement.
+        unsafe { ffi::sqlite3_close(self.database) };
+    }
+}
