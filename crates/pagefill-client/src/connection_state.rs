@@ -51,6 +51,14 @@ impl ConnectionState {
         state
     }
 
+    /// Marks the settings `names` as unknown. Returns whether one of them outlasts a commit.
+    pub fn forget_settings(&mut self, names: &[String]) -> bool {
+        let mut names = (names.iter().filter(|name| *name != TRANSIENT_SETTING)).peekable();
+        let has_setting = names.peek().is_some();
+        (self.settings).extend(names.map(|name| (name.clone(), None)));
+        has_setting
+    }
+
     /// Returns the queries for what is not known. While [`TRANSIENT_SETTING`] may be on they read no
     /// table, since the end of that read's transaction would reset it.
     pub fn create_probe(&self) -> Option<Batch> {

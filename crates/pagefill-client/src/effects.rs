@@ -34,6 +34,8 @@ pub(crate) struct Effects {
     /// Holds for a transaction that is open after any prefix of the statements.
     pub facts: TransactionFacts,
     pub creates_temporary_object: bool,
+    /// Whether a write does anything other than create a temporary object.
+    pub may_write_database: bool,
     /// Whether a statement calls `last_insert_rowid()`, `changes()` or `total_changes()`.
     pub calls_counter: bool,
     /// Whether a `PRAGMA auto_vacuum` has no later `VACUUM`, if there is either statement.
@@ -153,6 +155,7 @@ impl Effects {
                 self.may_commit |= self.may_be_autocommit;
                 let is_temporary = creates_temporary_object(statement);
                 self.creates_temporary_object |= is_temporary;
+                self.may_write_database |= !is_temporary;
                 self.facts.has_schema_change |=
                     matches!(kind, StatementKind::SchemaWrite | StatementKind::Vacuum)
                         && !is_temporary;

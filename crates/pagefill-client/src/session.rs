@@ -8,6 +8,7 @@
 //!   every other statement is refused, so no part of it commits.
 //! - A transaction is replayed only if no copy of its last request can have committed, and only while
 //!   the application has seen a response to each earlier one.
+//! - If a request may have committed without a response, the state that it has created counts as lost.
 //! - A keyed request never continues a stream in a tenant that was created after that stream got state.
 //!   No transaction is replayed in one that was created or restored in place since it began.
 
@@ -45,11 +46,25 @@ struct OpenTransaction {
     facts: TransactionFacts,
     /// The stream's state as of the transaction's last response.
     state: ConnectionState,
-    /// Whether a request that is running, or was dropped, may commit temporary objects. It is not in
-    /// `Session::state`, since a replay during that request must restore the state without them.
-    may_commit_temporary_objects: bool,
     transcript: Option<Transcript>,
     _heartbeats: Option<Heartbeats>,
+}
+
+/// Records what a request may have done if it is dropped, or fails with an unknown outcome. That
+/// cannot precede the request, during which a replay must restore the earlier state.
+struct PendingRequest<'a> {
+    session: &'a mut Session,
+    effects: &'a Effects,
+    next_state: &'a ConnectionState,
+    is_in_doubt: bool,
+}
+
+impl Drop for PendingRequest<'_> {
+    fn drop(&mut self) {
+        if self.is_in_doubt && self.effects.may_commit {
+            (self.session).record_unknown_outcome(self.effects, self.next_state);
+        }
+    }
 }
 
 pub(crate) struct Session {
@@ -140,13 +155,9 @@ impl Session {
     /// Forgets the transaction, and returns its baton. The stream counts as lost until [`Self::resume`].
     pub fn abandon_transaction(&mut self) -> Option<String> {
         let OpenTransaction {
-            baton,
-            mut state,
-            may_commit_temporary_objects,
-            ..
+            baton, mut state, ..
         } = self.transaction.take()?;
-        state.may_have_temporary_objects =
-            self.state.may_have_temporary_objects || may_commit_temporary_objects;
+        state.may_have_temporary_objects = self.state.may_have_temporary_objects;
         (self.state, self.needs_restoration) = (state, true);
         Some(baton)
     }
@@ -261,32 +272,37 @@ impl Session {
             stream_epoch: self.stream_epoch.filter(|_| self.transaction.is_none()),
             ..Safety::default()
         };
-        let (mut reply, transcript) = match &mut self.transaction {
+        let mut pending = PendingRequest {
+            session: self,
+            effects,
+            next_state: &next_state,
+            is_in_doubt: true,
+        };
+        let session = &mut *pending.session;
+        let (result, transcript) = match &mut session.transaction {
             Some(transaction) => {
                 let mut transcript = transaction.transcript.take();
-                let has_dropped_commit = transaction.may_commit_temporary_objects;
-                transaction.may_commit_temporary_objects |=
-                    effects.may_commit && next_state.may_have_temporary_objects;
-                self.needs_restoration = true;
-                let reply =
-                    self.send_in_transaction(&request, effects, safety, &mut transcript, deadline);
-                let result = Box::pin(reply).await;
-                if let Some(transaction) = &mut self.transaction {
-                    transaction.may_commit_temporary_objects = has_dropped_commit;
-                }
-                if result.as_ref().is_err_and(|failure| failure.may_have_run) {
-                    self.record_possible_commit(effects, &next_state);
-                }
-                (result?, transcript)
+                session.needs_restoration = true;
+                let reply = session.send_in_transaction(
+                    &request,
+                    effects,
+                    safety,
+                    &mut transcript,
+                    deadline,
+                );
+                (Box::pin(reply).await, transcript)
             }
             None => {
-                let reply = self
+                let result = session
                     .send_outside_transaction(&request, effects, safety, deadline)
                     .await
-                    .map_err(|failure| self.expire_refused_stream(failure))?;
-                (reply, is_replayable.then(Transcript::new))
+                    .map_err(|failure| session.expire_refused_stream(failure));
+                (result, is_replayable.then(Transcript::new))
             }
         };
+        pending.is_in_doubt = result.as_ref().is_err_and(|failure| failure.may_have_run);
+        drop(pending);
+        let mut reply = result?;
         if request.has_probe
             && let Some(Ok(result)) = reply.results.pop()
         {
@@ -305,7 +321,6 @@ impl Session {
                 _heartbeats: self.router.start_heartbeats(baton),
                 facts: effects.facts,
                 state: next_state,
-                may_commit_temporary_objects: false,
                 transcript: (transcript
                     .filter(|_| !effects.may_commit && !effects.may_end_transaction))
                 .and_then(|transcript| {
@@ -337,6 +352,21 @@ impl Session {
     fn record_possible_commit(&mut self, effects: &Effects, next_state: &ConnectionState) {
         self.state.may_have_temporary_objects |=
             effects.may_commit && next_state.may_have_temporary_objects;
+    }
+
+    /// A commit in doubt may have been applied, and then so was the rest of its request. The client has
+    /// no baton of the stream with that state.
+    fn record_unknown_outcome(&mut self, effects: &Effects, next_state: &ConnectionState) {
+        let state = match &mut self.transaction {
+            Some(transaction) => &mut transaction.state,
+            None if effects.may_write_database => &mut self.state,
+            // Nothing of the request outlasts its stream, so it counts as not applied.
+            None => return,
+        };
+        self.needs_restoration |= state.forget_settings(&effects.setting_names);
+        self.needs_restoration |= effects.creates_temporary_object;
+        self.has_lost_auto_vacuum |= effects.leaves_auto_vacuum_pending == Some(true);
+        self.record_possible_commit(effects, next_state);
     }
 
     fn record_effects(&mut self, effects: &Effects) {

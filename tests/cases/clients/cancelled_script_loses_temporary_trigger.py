@@ -12,7 +12,7 @@ from support.driver_programs import run_python
 from support.http_relay import HttpRelay, HttpRequest, HttpResponse
 from support.tenant import start_tenant_server
 
-CASES = [Case(bug=540, expected_failure="expected an audit row for each order")]
+CASES = [Case(bug=540)]
 
 PROGRAM = """
 import asyncio, contextlib, json, os

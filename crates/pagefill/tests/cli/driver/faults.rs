@@ -322,6 +322,41 @@ async fn cancelled_commit_reports_the_loss_of_its_temporary_table() {
 }
 
 #[tokio::test]
+async fn cancelled_script_reports_the_loss_of_its_state_if_it_may_have_committed() {
+    let service = Service::start(1, &[]).await;
+    let (write, temporary_table) = ("PRAGMA user_version = 1", "CREATE TEMP TABLE report (id)");
+    let setting = "PRAGMA recursive_triggers = ON";
+    for (first_sql, script, is_lost) in [
+        ("SELECT 1", format!("{temporary_table}; {write}"), true),
+        ("SELECT 1", format!("{setting}; {write}"), true),
+        ("BEGIN", format!("{setting}; {write}; COMMIT"), true),
+        ("SELECT 1", format!("{setting}; {temporary_table}"), false),
+        (
+            "SELECT 1",
+            format!("PRAGMA defer_foreign_keys = ON; {write}"),
+            false,
+        ),
+        (setting, write.to_owned(), false),
+    ] {
+        let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
+        proxy.lock_state().forwards_repeats = true;
+        let first_script = format!("{first_sql}; {write}");
+        connection.execute_script(&first_script).await.unwrap();
+        let fault = Fault {
+            is_forwarded: true,
+            symptom: Symptom::Silence,
+        };
+        proxy.inject_fault(fault, 1);
+        let request = connection.execute_script(&script);
+        assert!(proxy.cancel_if_silent(request).await.is_none());
+        connection.rollback().await;
+        let error = connection.execute("SELECT 1", ()).await.err();
+        let expected = is_lost.then_some(ErrorKind::StateLost);
+        assert_eq!(error.map(|error| error.kind()), expected, "{script}");
+    }
+}
+
+#[tokio::test]
 async fn temporary_table_survives_a_query_that_is_cancelled_after_its_response() {
     let service = Service::start(1, &[]).await;
     let (proxy, mut connection) = service.connect_through_proxy(TENANT).await;
