@@ -1,7 +1,7 @@
 //! A timeout and a cancellation end a statement that waits for a page, or that has no progress callback.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -142,4 +142,64 @@ async fn cancellation_ends_the_wait_for_the_schema() {
     };
     let (error, ()) = tokio::join!(open, cancel);
     assert!(matches!(error, Some(FileError::Cancelled(_))), "{error:?}");
+}
+
+/// Cancels its request after this many checks.
+struct CountdownPacer(AtomicI64);
+
+impl Pacer for CountdownPacer {
+    fn pace(&self) -> bool {
+        !self.is_cancelled()
+    }
+
+    fn release_core(&self) {}
+
+    fn begin_commit(&self) -> bool {
+        !self.is_cancelled()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.0.fetch_sub(1, Relaxed) <= 0
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vacuum_fails_only_if_it_has_not_committed_whenever_it_is_cancelled() {
+    let schema = "CREATE TABLE item (body UNIQUE);
+        WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 3000)
+        INSERT INTO item SELECT randomblob(500) FROM n";
+    let fixture = Fixture::new(schema).await;
+    let database = fixture.open_standby(false).await;
+    let pages = (1..=database.volume.begin_snapshot().page_count).collect();
+    (database.volume.fetch_pages(pages, Default::default()).await).unwrap();
+    run_blocking(move || {
+        for check_count in 0.. {
+            let pacer = Arc::new(CountdownPacer(check_count.into()));
+            let mut connection = database.acquire_connection().unwrap();
+            connection.set_pacer(pacer.clone());
+            let (workload, access) = (
+                create_workload(&["VACUUM"]),
+                WriteAccess::new(&database.volume),
+            );
+            let execution = database.execute(
+                &mut connection,
+                &workload,
+                Access::ReadWrite,
+                Some(access),
+                None,
+            );
+            let result = &serde_json::to_value(&execution.results).unwrap()[0];
+            let has_failed = result["type"] == "error";
+            assert_eq!(
+                has_failed,
+                execution.changes.is_empty(),
+                "{check_count}: {result}"
+            );
+            if pacer.0.load(Relaxed) >= 0 {
+                assert!(!has_failed && check_count > 2, "{check_count}: {result}");
+                break;
+            }
+        }
+    })
+    .await;
 }
