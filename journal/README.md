@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The majority lease](majority-lease.md)
 - [Leases and failure detection](leases-and-detection.md)
 - [Silent routers](silent-routers.md)
+- [When a run without a client stops](lost-clients.md)
 - [Placement without a planner](placement.md)
 - [Zones](zones.md)
 - [Slow servers](slow-servers.md)

@@ -1,8 +1,9 @@
 # Bug 539: the loss of a router leaves a schema change running
 
-- **Status:** open. No fix has been tried.
+- **Status:** fixed.
 - **Found by:** a model-run check of the fixes of the drivers.
 - **Symptom:** a server that forwards a long schema change without a key, or a Knex migration, is killed. The owner runs it to its end and then rolls it back, and other writes fail meanwhile. `0059abb1` has this too.
-- **Cause:** by reading, `check_caller` stops a run only if its lease is cancelled, which a dead router never does.
-- **Possible fix:** also stop an uncommitted run whose lease has been invalid for 5 s, unless a repetition or a renewed key awaits it.
-- **Test:** `tests/cases/replication/router_loss_orphans_schema_change.py`, an expected failure.
+- **Cause:** `check_caller` stopped a run only if its lease was cancelled, which a dead router never does.
+- **Fix:** an uncommitted run also [stops](../lost-clients.md) once its lease has been invalid for 5 s, unless a repetition protects it.
+- **Cost:** a router that is paused for about 7 s loses the uncommitted statements that it has forwarded, with their transactions. Nothing of them is applied.
+- **Tests:** `run_without_a_router_stops_unless_it_has_committed_or_a_repetition_waits`, `tests/cases/replication/router_loss_orphans_schema_change.py`.

@@ -13,13 +13,7 @@ from support.http import build_pipeline, send_http
 from support.sql import generate_series, list_outcomes, try_sql
 from support.tenant import start_tenant_server
 
-CASES = [
-    Case(
-        bug=538,
-        expected_failure="expected the whole pipeline",
-        intermittent="a timer must fire within the delay of 50 ms",
-    )
-]
+CASES = [Case(bug=538)]
 RESOURCES = Resources(seconds=40)
 CLIENT_TIMEOUT_SECONDS, RETRY_DELAY_SECONDS, MAX_ATTEMPT_COUNT = 2.5, 0.05, 40
 SLOW_STATEMENT = f"CREATE TABLE totals AS {generate_series(6_000_000)} SELECT count(*) FROM series"

@@ -13,10 +13,7 @@ from harness import BugFound, Case, Cluster, Resources, run_case, wait_until
 from support.sql import generate_series
 from support.tenant import start_group, try_statement
 
-CASES = [
-    Case(bug=539, expected_failure="expected a write within"),
-    Case(bug=539, flags="--transaction", expected_failure="expected a write within"),
-]
+CASES = [Case(bug=539), Case(bug=539, flags="--transaction")]
 RESOURCES = Resources(cores=1.2)
 MAX_WAIT_SECONDS = 15
 SLOW_STATEMENT = f"CREATE TABLE totals AS {generate_series(10**10)} SELECT count(*) FROM series"

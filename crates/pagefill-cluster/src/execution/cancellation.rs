@@ -23,7 +23,7 @@ pub(crate) enum CancellationCause {
     Operator,
     Drain,
     DeletionOrRestore,
-    /// The request's client is lost or has settled it, and other requests wait for its end.
+    /// The request's client is lost, or has settled it.
     LostClient,
 }
 

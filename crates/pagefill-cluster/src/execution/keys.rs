@@ -378,6 +378,8 @@ impl Executor {
             submission: OnceLock::new(),
         };
         let report_store_error = |error: StorageError| GateError::Failed(error.into());
+        // The release of any other key's lock also ends a wait, which must not restart this timeout.
+        let mut stop_at = None;
         loop {
             if replica.has_unsealed_key(owner, name) {
                 let seal = timeout(
@@ -452,7 +454,8 @@ impl Executor {
                 Decision::Wait => {
                     let _waiting_copy = (self.find_running_copy(owner, name))
                         .filter(|_| key.copy.kind != CopyKind::Settle)
-                        .map(|running| running.register_waiting_copy());
+                        .map(|running| running.register_waiting_copy(lease));
+                    let stop_time = *stop_at.get_or_insert(Instant::now() + ABANDONED_COPY_TIMEOUT);
                     tokio::select! {
                         biased;
                         () = owner.stepped_down.cancelled() => return Err(GateError::SteppedDown),
@@ -463,10 +466,11 @@ impl Executor {
                             let message = "another copy of the request is still running";
                             return Err(report_failure(ErrorKind::OutcomeUnknown, message));
                         }
-                        () = sleep(ABANDONED_COPY_TIMEOUT), if key.copy.kind == CopyKind::Settle => {
+                        () = sleep_until(stop_time), if key.copy.kind == CopyKind::Settle => {
                             if let Some(lease) = self.find_running_copy(owner, name) {
                                 lease.stop_write();
                             }
+                            stop_at = None;
                             continue;
                         }
                     }

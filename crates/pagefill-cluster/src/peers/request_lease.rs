@@ -10,6 +10,7 @@
 
 mod challenge;
 mod confirmation;
+pub(crate) mod lost_client;
 pub(crate) mod registered_writes;
 
 use std::{
@@ -42,7 +43,8 @@ use crate::{
         Peers,
         failure_detector::FAILURE_TIMEOUT,
         request_lease::{
-            challenge::Challenges, confirmation::RouterProbe, registered_writes::WriteRegistration,
+            challenge::Challenges, confirmation::RouterProbe, lost_client::Repetitions,
+            registered_writes::WriteRegistration,
         },
     },
     transport::{CallError, Lane, PING_TIMEOUT},
@@ -157,7 +159,7 @@ impl LeaseTable {
             renewed_key_deadline: Mutex::default(),
             must_stop_write: false.into(),
             has_stop_timer: false.into(),
-            waiting_copies: Arc::default(),
+            repetitions: Mutex::default(),
         })
     }
 
@@ -230,8 +232,7 @@ pub(crate) struct RequestLease {
     /// Applies to the run of `registration`.
     must_stop_write: AtomicBool,
     has_stop_timer: AtomicBool,
-    /// Each repetition of the request that waits for its run holds a strong reference.
-    waiting_copies: Arc<()>,
+    repetitions: Mutex<Repetitions>,
 }
 
 impl Drop for RequestLease {

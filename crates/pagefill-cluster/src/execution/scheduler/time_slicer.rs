@@ -39,6 +39,8 @@ struct State {
     is_interrupted: bool,
     /// A pipeline that has committed runs to its end, unless it is cancelled.
     has_committed: bool,
+    /// Since then, no check has found the lease valid.
+    lease_lost_at: Option<Instant>,
 }
 
 /// Belongs to one run of a job.
@@ -117,7 +119,21 @@ impl TimeSlicer {
                     .lease
                     .as_ref()
                     .is_some_and(|lease| lease.is_cancelled()));
+        if !state.has_committed {
+            self.check_router(&mut state);
+        }
         !state.is_interrupted
+    }
+
+    /// Cancels the run once its router is dead or silent, which cannot cancel the lease itself.
+    fn check_router(&self, state: &mut State) {
+        let Some(lease) = self.lease.as_ref().filter(|lease| !lease.is_valid()) else {
+            return state.lease_lost_at = None;
+        };
+        let lost_at = *state.lease_lost_at.get_or_insert_with(Instant::now);
+        if lease.is_client_lost(lost_at, lease.get_loss_timeout()) {
+            _ = (self.progress.cancellation).set(CancellationCause::LostClient);
+        }
     }
 
     pub fn get_cancellation(&self) -> Option<CancellationCause> {
@@ -235,9 +251,32 @@ impl Pacer for TimeSlicer {
 
 #[cfg(test)]
 mod tests {
+    use pagefill_protocol::lease::Arrival;
     use pagefill_storage::run_blocking;
 
     use super::*;
+    use crate::peers::request_lease::LeaseTable;
+
+    #[tokio::test(start_paused = true)]
+    async fn run_without_a_router_stops_unless_it_has_committed_or_a_repetition_waits() {
+        let arrival = |index| Arrival { sender: 1, index };
+        for (has_committed, has_repetition) in [(false, false), (true, false), (false, true)] {
+            let table = LeaseTable::new();
+            let [delivery, repetition] =
+                [0, 1].map(|index| table.begin_delivery(arrival(index), None));
+            let (scheduler, lease) = (Scheduler::new(1, 1), delivery.0.clone());
+            let _waiting_copy =
+                has_repetition.then(|| lease.clone().register_waiting_copy(&repetition.0));
+            let slicer = TimeSlicer::new(scheduler, Arc::default(), None, Some(lease), Weak::new());
+            assert!(!has_committed || slicer.begin_commit());
+            drop(delivery);
+            for _ in 0..5 {
+                assert!(!slicer.is_stopped());
+                sleep(Duration::from_secs(1)).await;
+            }
+            assert_eq!(slicer.is_stopped(), !has_committed && !has_repetition);
+        }
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn slices_that_end_in_a_wait_are_charged_during_the_run() {

@@ -18,14 +18,12 @@ use crate::peers::{
     request_lease::{
         RequestLease,
         confirmation::{RouterCheck, RouterProbe},
+        lost_client::LOST_WRITE_TIMEOUT,
     },
 };
 
 const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A lost write that has committed may run for this long while another request waits for its end.
-const LOST_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same if its router is only silent, since a short pause must not split a script.
-const SILENT_ROUTER_TIMEOUT: Duration = Duration::from_secs(5);
+const KEY_RENEWAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct State {
@@ -59,13 +57,13 @@ impl Write {
         }
     }
 
-    /// Returns whether the write, whose client has been lost for `duration`, must stop.
-    fn is_overdue(&self, duration: Duration) -> bool {
-        let timeout = match self.deadline.is_none() && !self.lease.is_cancelled() {
-            true => SILENT_ROUTER_TIMEOUT,
-            false => LOST_WRITE_TIMEOUT,
+    /// Returns whether the write, which has not been awaited since `lost_at`, must stop.
+    fn is_overdue(&self, lost_at: Instant) -> bool {
+        let timeout = match self.deadline {
+            Some(_) => LOST_WRITE_TIMEOUT,
+            None => self.lease.get_loss_timeout(),
         };
-        duration >= timeout && Arc::strong_count(&self.lease.waiting_copies) == 1
+        self.lease.is_client_lost(lost_at, timeout)
     }
 
     /// Stops the write's run once it is overdue, unless its client waits again before that. The
@@ -77,7 +75,7 @@ impl Write {
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
             let started_at = Instant::now();
             while !self.is_awaited() {
-                if self.is_overdue(started_at.elapsed()) {
+                if self.is_overdue(started_at) {
                     return self.lease.stop_write();
                 }
                 sleep(WAITER_POLL_INTERVAL).await;
@@ -143,17 +141,12 @@ impl RequestLease {
         *renewed_deadline = deadline.max(*renewed_deadline);
     }
 
-    /// Until the result is dropped, the run is not cancelled for the loss of its first copy's client.
-    pub fn register_waiting_copy(&self) -> Arc<()> {
-        self.waiting_copies.clone()
-    }
-
     /// Cancels the remaining statements of the request's run. Its commits stay.
     pub fn stop_write(&self) {
         self.must_stop_write.store(true, Relaxed);
     }
 
-    /// Returns whether the request's run has committed and outlasted `LOST_WRITE_TIMEOUT`, or `stop_write` was called.
+    /// Returns whether the request's run must end because of `stop_write`.
     pub fn must_stop_write(&self) -> bool {
         self.must_stop_write.load(Relaxed)
     }
@@ -324,7 +317,6 @@ impl RegisteredWrites {
         while let Some((write, is_valid)) = self.find_pending_write(peers, &mut ids, ticket, router)
         {
             let lease = &write.lease;
-            // A write that is pending after its deadline stays so until it ends.
             let may_be_renewed = write.deadline.is_none() && !lease.is_cancelled();
             tokio::select! {
                 biased;
@@ -332,6 +324,7 @@ impl RegisteredWrites {
                 () = write.ended.cancelled() => {}
                 () = lease.wait_until_invalid(), if is_valid => {}
                 _ = lease.wait_until_valid(), if !is_valid && may_be_renewed => {}
+                () = sleep(KEY_RENEWAL_POLL_INTERVAL), if write.deadline.is_some() => {}
                 _ = &mut outage, if !router.is_confirmed && !router.is_silent => router.is_silent = true,
             }
         }
