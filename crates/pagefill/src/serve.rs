@@ -141,8 +141,18 @@ impl ServeArgs {
         tracing::info!("shutting down");
         // The listener outlives the handover, during which requests go to the new owners.
         let shut_down = async {
+            let exit_due = tokio::time::sleep(*self.shutdown_timeout / 8 * 7);
+            let drain_clients = async {
+                // Both the drain and the listener wait for the requests that this ends.
+                let node = node.clone();
+                tokio::spawn(async move {
+                    exit_due.await;
+                    node.end_keyed_requests();
+                });
+                state.drain_clients().await;
+            };
             // The rest of the timeout is for the last requests.
-            node.shut_down_with(*self.shutdown_timeout / 4 * 3, state.drain_clients())
+            node.shut_down_with(*self.shutdown_timeout / 4 * 3, drain_clients)
                 .await;
             server.await
         };

@@ -12,7 +12,7 @@ from support.cluster import SMALL_SERVER_FLAGS
 from support.sql import generate_series
 from support.tenant import start_group
 
-CASES = [Case(bug=531, expected_failure="expected exit status 0", intermittent="the client may choose another server")]
+CASES = [Case(bug=531)]
 RESOURCES = Resources(seconds=60, cores=1)
 SCHEMA_CHANGE = f"CREATE TABLE copy AS {generate_series(10**12)} SELECT count(*) FROM series"
 

@@ -245,6 +245,12 @@ impl Node {
         self.process.stopping.cancel();
     }
 
+    /// Ends each forwarded keyed request that is slow, because the process is about to exit.
+    /// Its client repeats it through another server.
+    pub fn end_keyed_requests(&self) {
+        self.router.exit_due.cancel();
+    }
+
     pub fn is_ready(&self) -> bool {
         self.process.is_ready()
     }

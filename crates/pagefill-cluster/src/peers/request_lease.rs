@@ -326,6 +326,8 @@ pub(crate) struct LeaseGrantor {
     has_local_relay: AtomicBool,
     /// Whether an attempt was given up without an answer. A reply that arrives later does not clear it.
     has_lost_attempt: AtomicBool,
+    /// Whether its drop lets the leases expire, as a crash would, instead of cancelling them.
+    is_detached: AtomicBool,
 }
 
 impl LeaseGrantor {
@@ -339,6 +341,7 @@ impl LeaseGrantor {
             last_expiry: Instant::now().into(),
             has_local_relay: false.into(),
             has_lost_attempt: false.into(),
+            is_detached: false.into(),
         }
     }
 
@@ -453,6 +456,11 @@ impl LeaseGrantor {
         })
     }
 
+    /// Leaves the running attempts to a repetition of the request through another server.
+    pub fn detach_attempts(&self) {
+        self.is_detached.store(true, Relaxed);
+    }
+
     pub fn record_lost_attempt(&self) {
         self.has_lost_attempt.store(true, Relaxed);
     }
@@ -482,6 +490,7 @@ impl Drop for LeaseGrantor {
     fn drop(&mut self) {
         let request_id = self.request_id;
         let message = match &self.received {
+            _ if *self.is_detached.get_mut() => return,
             // A relay's sender may retry an attempt for which it still waits.
             Some(lease) if lease.is_valid() => return,
             // It may also have retried through another server, and all attempts share one lease.

@@ -14,6 +14,7 @@ mod sweeps;
 use std::sync::{Arc, atomic::AtomicBool};
 
 use derive_new::new;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     membership::registry::Registry, peers::Peers, process::Process, routing::routes::RouteTable,
@@ -30,4 +31,7 @@ pub(crate) struct Router {
     pub false_suspicions: false_suspicions::FalseSuspicions,
     #[new(default)]
     pub has_stopped_without_store: AtomicBool,
+    /// See `Node::end_keyed_requests`.
+    #[new(default)]
+    pub exit_due: CancellationToken,
 }

@@ -5,7 +5,7 @@ use std::{pin::pin, time::Duration};
 use bytes::Bytes;
 use pagefill_format::TenantName;
 use pagefill_sql::Intent;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     error::{ErrorKind, RequestError},
@@ -22,6 +22,8 @@ use crate::{
 
 /// The owner answers at the deadline too, and unlike a router it knows whether a write has committed.
 const OWNER_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+/// A server that is about to exit still answers a keyed request that takes less than this.
+const EXIT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const MAX_PREFETCH_REQUEST_BYTES: usize = 256 << 10;
 
 impl ParsedPipeline {
@@ -163,11 +165,27 @@ impl Router {
         let deadline = grant
             .deadline
             .map(|deadline| deadline + OWNER_REPLY_TIMEOUT);
-        let result = run_until_deadline(
-            deadline,
-            pin!(self.send_pipeline(tenant, sql, &grantor, pipeline, key)),
-        )
-        .await;
+        let has_key_deadline = key.is_some_and(|key| key.deadline_ms.is_some());
+        let send = async {
+            let wait_for_exit = async {
+                sleep(EXIT_GRACE_PERIOD).await;
+                self.exit_due.cancelled().await
+            };
+            tokio::select! {
+                biased;
+                result = self.send_pipeline(tenant, sql, &grantor, pipeline, key) => result,
+                () = wait_for_exit, if key.is_some() => {
+                    // A run cannot commit without its router. But the repetition of a statement in an
+                    // open transaction, whose key has no deadline, gets that run's response and stream.
+                    if !has_key_deadline {
+                        grantor.detach_attempts();
+                    }
+                    let message = "the server that forwards the request is shutting down; repeat it under its key";
+                    Err(ErrorKind::OutcomeUnknown.with_message(message))
+                }
+            }
+        };
+        let result = run_until_deadline(deadline, pin!(send)).await;
         let mut result = result.unwrap_or_else(|| match grantor.may_have_run() {
             true => Err(ErrorKind::OutcomeUnknown
                 .with_message("the request's deadline passed before its server answered")),
@@ -187,7 +205,7 @@ impl Router {
             match is_query {
                 true => error.kind = ErrorKind::Unavailable,
                 // No read settles the write before its deadline, so the client's next copy need not wait.
-                false if key.is_some_and(|key| key.deadline_ms.is_some()) => {}
+                false if has_key_deadline => {}
                 false => grantor.wait_for_expiry().await,
             }
         }

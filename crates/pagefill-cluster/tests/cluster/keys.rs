@@ -1,6 +1,6 @@
 //! Every copy of a request with an idempotency key has the same outcome. Time is virtual.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use futures::{StreamExt, future::join_all};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
@@ -12,7 +12,7 @@ use pagefill_format::{ArchivedKey, Durability, KeyArchive, envelope::Envelope};
 use pagefill_sql::Access;
 use pagefill_storage::RestoreTarget;
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     crashes::{Cluster, SETTLING_TIME},
@@ -517,6 +517,70 @@ async fn settlement_stops_the_statements_after_a_commit() {
         cluster.count_rows(0).await.unwrap(),
         u64::from(settlement.is_ok())
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_with_other_keys_do_not_postpone_a_settlement() {
+    let cluster = Cluster::start(1, Durability::Bucket).await;
+    // A read transaction needs no write lock, and each of its requests locks a key.
+    let begin = KeyedRequest::new_timed(&cluster, 0, "BEGIN").in_stream(&Value::Null);
+    let mut response = begin.send(&cluster, 0, First).await.unwrap();
+    let sql = format!("CREATE TABLE endless AS {ENDLESS_QUERY}");
+    let request = KeyedRequest::new_timed(&cluster, 0, &sql);
+    let (mut read_count, mut copy) = (0, pin!(request.send(&cluster, 0, First)));
+    _ = timeout(Duration::from_millis(300), &mut copy).await;
+    let send_reads = async {
+        while read_count < 200 {
+            let read = KeyedRequest::new_timed(&cluster, 0, "SELECT 1").in_stream(&response);
+            response = read.send(&cluster, 0, First).await.unwrap();
+            read_count += 1;
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let settle = async { tokio::join!(copy, request.send(&cluster, 0, Settle)).1 };
+    tokio::select! {
+        settlement = settle => assert_eq!(settlement.err(), Some(ErrorKind::NotApplied)),
+        () = send_reads => panic!("the settlement has outlasted {read_count} reads"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn exit_of_a_router_ends_its_timed_write_and_a_repetition_applies_it_once() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    let mut request = KeyedRequest::new_timed(&cluster, owner, INSERT);
+    request.deadline_ms = request.origin.map(|origin| origin.time_ms + 60_000);
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let end_writes = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.get_node(standby).end_keyed_requests();
+    };
+    let (result, ()) = tokio::join!(request.send(&cluster, standby, First), end_writes);
+    assert_eq!(result.err(), Some(ErrorKind::OutcomeUnknown));
+    stream.execute(&["ROLLBACK"]).await.unwrap();
+    request.send(&cluster, witness, Repeat).await.unwrap();
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn exit_of_a_router_withdraws_a_waiting_write_whose_key_has_no_deadline() {
+    let cluster = Cluster::start(3, Durability::Bucket).await;
+    let [owner, standby, witness] = cluster.get_group(0).await;
+    let request = KeyedRequest::new_opaque(INSERT);
+    let mut stream = Stream::new(cluster.get_node(owner), &cluster.tenant);
+    stream.execute(&["BEGIN IMMEDIATE"]).await.unwrap();
+    let end_requests = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.get_node(standby).end_keyed_requests();
+    };
+    let (result, ()) = tokio::join!(request.send(&cluster, standby, First), end_requests);
+    assert_eq!(result.err(), Some(ErrorKind::OutcomeUnknown));
+    stream.execute(&["ROLLBACK"]).await.unwrap();
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 0);
+    request.send(&cluster, witness, Repeat).await.unwrap();
+    assert_eq!(cluster.count_rows(owner).await.unwrap(), 1);
 }
 
 #[tokio::test(start_paused = true)]
