@@ -12,9 +12,10 @@ from support.disk import enter_mount_namespace
 from support.power_loss import Disk
 from support.processes import run_command
 
-CASES = [Case(bug=529, expected_failure=r"expected no row on a healthy server; the logs of \['witness'\] have it")]
+CASES = [Case(bug=529)]
 
 MARKER = "personal-data-of-a-purged-tenant"
+ERASURE_TIMEOUT_SECONDS = 10
 
 
 def check_purge(cluster: Cluster, is_control: bool) -> str:
@@ -34,14 +35,15 @@ def check_purge(cluster: Cluster, is_control: bool) -> str:
     finally:
         if not is_control:
             run_command("fsfreeze", "--unfreeze", owner.data_directory)
-    time.sleep(10)
-    roles = [
+    deadline = time.monotonic() + ERASURE_TIMEOUT_SECONDS
+    while roles := [
         role
         for role, server in {"standby": standby, "witness": witness}.items()
         if any(MARKER.encode() in path.read_bytes() for path in server.data_directory.glob("wal/*"))
-    ]
-    if roles:
-        raise BugFound(f"expected no row on a healthy server; the logs of {roles} have it 10 s after the purge")
+    ]:
+        if time.monotonic() > deadline:
+            raise BugFound(f"expected no row on a healthy server; the logs of {roles} have it after the purge")
+        time.sleep(0.2)
     return "no healthy server's write-ahead log has the row"
 
 

@@ -257,7 +257,10 @@ impl Node {
                 Response::Done
             }
             Message::EraseFiles(tenant) => {
-                self.balancer.erase_purged_tenant(&tenant).await;
+                // It continues after the purge's timeout, which drops this call.
+                let balancer = self.balancer.clone();
+                let erase = async move { balancer.erase_purged_tenant(&tenant).await };
+                _ = self.process.spawn(erase).await;
                 Response::Done
             }
             Message::RecordLogEnd(tenant, end) => {

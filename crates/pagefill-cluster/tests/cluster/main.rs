@@ -40,6 +40,7 @@ mod log_probes;
 mod majority_lease;
 mod module_order;
 mod placement;
+mod purge;
 mod recovery;
 mod registration;
 mod restore_in_place;

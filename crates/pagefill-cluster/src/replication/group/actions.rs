@@ -141,6 +141,15 @@ impl Replication {
                 return tracing::warn!(%tenant, %epoch, %error, "commits are waiting for an owner");
             }
         };
+        self.release_ended_epochs(tenant, current_epoch);
+    }
+
+    /// Forgets the entries of the epochs before `current_epoch`, which the bucket must have reached.
+    pub(in crate::replication) fn release_ended_epochs(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        current_epoch: Epoch,
+    ) {
         // An owner or candidate follows its own log head.
         let driver = self.get_driver(tenant);
         if self.replicas.find_owner(tenant).is_none() && !driver.get_status().is_sealing {

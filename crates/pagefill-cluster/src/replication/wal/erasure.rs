@@ -4,7 +4,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pagefill_format::TenantName;
+use pagefill_format::{TenantLifecycle, TenantName};
+use pagefill_storage::{StorageError, TenantBucket};
+use pagefill_store::Priority;
 use tokio::time::{sleep, timeout};
 
 use super::{WriteAheadLog, file::Run};
@@ -82,10 +84,29 @@ impl WriteAheadLog {
 }
 
 impl Replication {
-    /// Returns once the log's files hold no entry of an ended epoch of `tenant`, or their erasure has failed.
+    /// Releases the entries of the name's deleted tenants, and none of a live one. It asks only the
+    /// bucket, since their former owner may be stalled.
+    async fn release_deleted_entries(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+    ) -> Result<(), StorageError> {
+        let bucket = TenantBucket::new(&self.process.store, tenant);
+        let manifest = bucket.read_existing_manifest(Priority::Commit).await?;
+        let epoch = match manifest.lifecycle {
+            // A deletion is a seal.
+            TenantLifecycle::Deleted => manifest.state.position.epoch,
+            TenantLifecycle::Pending | TenantLifecycle::Active => manifest.state.first_epoch,
+        };
+        self.release_ended_epochs(tenant, epoch);
+        Ok(())
+    }
+
+    /// Returns once the log's files hold no entry of a deleted tenant of this name, or their erasure has failed.
     pub async fn erase_logged_entries(self: &Arc<Self>, tenant: &TenantName) {
-        if let Some(epoch) = self.wal.find_epoch(tenant) {
-            self.request_successor(tenant, epoch).await;
+        if self.wal.find_epoch(tenant).is_some()
+            && let Err(error) = self.release_deleted_entries(tenant).await
+        {
+            tracing::warn!(%tenant, %error, "cannot release the log entries of a purged tenant");
         }
         let erasure_count = {
             let erasures = &self.wal.state.lock().erasures;
