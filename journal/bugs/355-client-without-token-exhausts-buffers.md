@@ -9,4 +9,4 @@
 - **Options:** confirming every large request costs each a round trip. A separate budget alone lets the same clients refuse the first large request of every new token.
 - **Test:** `revoked_token_reserves_none_of_its_tenants_buffers` in `crates/pagefill-server/src/sql/tests/slow_clients.rs`.
 - **Cost:** 128 MiB more at most. One round trip in the life of a WebSocket, and for each large request while the separate budget is exhausted.
-- **Limits:** a confirmation without a verdict in 5 s, as in an outage or overload, lets the request continue as before. A WebSocket is confirmed once.
+- **Limits:** a WebSocket is confirmed once. [Bug 358](358-refusal-reveals-tenant-position.md#in-an-overload-or-outage) covers a confirmation without a verdict.

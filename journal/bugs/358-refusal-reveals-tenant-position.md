@@ -5,6 +5,14 @@
 - **Cases:** `tests/cases/authentication/refusal_reveals_tenant_position.py`.
 - **Symptom:** a request without a token got `Pagefill-Position`. A revoked token with an invalid baton also got the route.
 - **Cause:** both headers were added to every response, or to all but a 401.
-- **Fix:** they are added only to responses that follow the tenant's own check of the token: a success, a refused key and an expired stream. The route also accompanies a 429 or 5xx before the request's deadline, because a client needs it to try another server. So a correctly signed, revoked token can still learn the route during an overload or outage.
+- **Fix:** they are added only to responses that follow the tenant's own check of the token: a success, a refused key and an expired stream.
 - **Cost:** a driver of `0059abb1` may create the key after an error without a position. Later drivers keep the previous one.
-- **Expected failure:** `tests/cases/authentication/revoked_token_learns_route_in_outage.py`. A server that reaches neither the tenant nor the store cannot tell a revoked token from a valid one. Omitting the route for both would keep a valid client from the servers that still answer. The use of the tenant's buffers in that state has no test.
+
+## In an overload or outage
+
+A server that reaches neither the tenant nor the store cannot tell a revoked token from a valid one. It gave both the benefit, and now gives neither.
+
+- **The route** accompanied a 429 or 5xx, so that a client could try another server. Now it does only under `--no-auth`. The case is `revoked_token_learns_route_in_outage.py`.
+- **The buffers:** a [confirmation](355-client-without-token-exhausts-buffers.md) without a verdict counted as a success. Now the request fails with `OVERLOADED`, and the confirmation waits 20 s instead of 5 s, to outlast a failover. A WebSocket that the tenant has already served continues, since it may be in a transaction. `token_without_a_verdict_reserves_none_of_its_tenants_buffers` fails without this.
+- **Rejected:** remembering the tokens that a tenant has accepted. A revoked token is usually one of them.
+- **Cost:** a client without a route can try only its seeds until its first success. In an overload or outage, a new WebSocket that sends over 128 KiB before any success is closed, where only its request failed before.

@@ -46,7 +46,7 @@ impl<'a> RouteQuery<'a> {
         }))
     }
 
-    /// `response` must be that to a request whose token this server has accepted.
+    /// `response` must be that to a request whose token the tenant has accepted, or that needs none.
     pub fn add_route(&self, response: &mut Response) {
         let route = self.routes.find_route(&self.tenant, self.known_tag);
         if let Some(value) = route.and_then(|route| HeaderValue::try_from(route.to_string()).ok()) {

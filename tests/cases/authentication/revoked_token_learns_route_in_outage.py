@@ -7,7 +7,7 @@ from harness import BugFound, Case, Cluster, run_case
 from support.authentication import create_tenant, issue_token, start_cluster
 from support.http import build_pipeline, send_http
 
-CASES = [Case(bug=358, expected_failure="expected no route for a revoked token, got HTTP 503")]
+CASES = [Case(bug=358)]
 ROUTE_HEADER = "x-pagefill-route"
 
 

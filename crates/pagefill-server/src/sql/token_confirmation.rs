@@ -13,10 +13,13 @@ use pagefill_hrana::{PipelineRequest, StreamRequest};
 use tokio::time::timeout;
 
 use super::{BufferedBackend, Upstream};
-use crate::ApiError;
 use crate::buffer_budget::{MAX_UNCOUNTED_BYTES, Reservation};
+use crate::{ApiError, ErrorKind};
 
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds the time for which a server routes a request, so that a probe outlasts any failover.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// For a client that continues without a verdict.
+const RECONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl BufferedBackend {
     /// Returns whether the tenant's servers may refuse a token to which this process has given `grant`.
@@ -39,13 +42,15 @@ impl BufferedBackend {
             .map(drop)
     }
 
-    /// Fails if the tenant refuses `token`, whose grant in this process is `grant`. A tenant that
-    /// does not answer refuses nothing, so that an outage fails no further request.
+    /// Fails if the tenant refuses `token`, whose grant in this process is `grant`. Without a verdict
+    /// it fails with `OVERLOADED`, unless `has_accepted_request` says that the tenant has served
+    /// this connection, whose transaction may continue in an overload.
     pub async fn confirm_token(
         &self,
         tenant: &TenantName,
         token: Option<&str>,
         grant: Grant,
+        has_accepted_request: bool,
     ) -> Result<(), ApiError> {
         if !self.may_refuse_grant(grant) {
             return Ok(());
@@ -64,15 +69,21 @@ impl BufferedBackend {
             StatusCode::FORBIDDEN,
             StatusCode::NOT_FOUND,
         ];
-        match timeout(
-            CONFIRMATION_TIMEOUT,
-            backend.send_token_probe(tenant, grant),
-        )
-        .await
-        {
-            Ok(Err(error)) if refusals.contains(&error.status) => Err(error),
-            _ => Ok(()),
-        }
+        let duration = match has_accepted_request {
+            true => RECONFIRMATION_TIMEOUT,
+            false => CONFIRMATION_TIMEOUT,
+        };
+        let cause = match timeout(duration, backend.send_token_probe(tenant, grant)).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) if refusals.contains(&error.status) => return Err(error),
+            _ if has_accepted_request => return Ok(()),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no answer in {duration:?}"),
+        };
+        let message = format!(
+            "a large request is refused until tenant {tenant} has confirmed its token: {cause}"
+        );
+        Err(ErrorKind::Overloaded.with_message(message).into())
     }
 }
 
@@ -116,7 +127,8 @@ impl<'a> BodyBudget<'a> {
         let reservation = match (!self.is_confirmed).then(reserve_unconfirmed) {
             Some(Some(reservation)) => reservation,
             Some(None) => {
-                Box::pin((self.backend).confirm_token(self.tenant, self.token, self.grant)).await?;
+                let backend = self.backend;
+                Box::pin(backend.confirm_token(self.tenant, self.token, self.grant, false)).await?;
                 self.is_confirmed = true;
                 buffers.reserve(self.tenant, byte_count)?
             }

@@ -67,13 +67,16 @@ pub(crate) async fn answer_pipeline_request(
     let (mut response, is_authorized) = match Authorized::read_request(state, tenant, request).await
     {
         Ok(request) => {
-            let deadline = request.grant.deadline;
+            let (deadline, is_revocable) =
+                (request.grant.deadline, request.grant.issued_at_ms.is_some());
             let mut response = execute_pipeline(state, request, endpoint, suspicion)
                 .await
                 .into_response();
             let (is_authorized, status) = (is_token_accepted(&response), response.status());
-            // A client that still waits needs the route to try another server.
-            let may_retry = (status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
+            // The route lets a client that still waits try a server other than its seeds. But these
+            // errors do not show whether a token is revoked.
+            let may_retry = !is_revocable
+                && (status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
                 && deadline.is_none_or(|deadline| Instant::now() < deadline);
             if let Some(query) = route_query.filter(|_| is_authorized || may_retry) {
                 query.add_route(&mut response);

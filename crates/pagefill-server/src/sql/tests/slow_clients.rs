@@ -194,3 +194,34 @@ async fn revoked_token_reserves_none_of_its_tenants_buffers() {
         refuse_token();
     }
 }
+
+#[tokio::test]
+async fn token_without_a_verdict_reserves_none_of_its_tenants_buffers() {
+    let key = RootKey::from_secret(b"test secret");
+    let server = Server::start_with_budget(Authenticator::new(&key), BufferBudget::new(2 << 20));
+    let (token, sql) = (sign_token(&key), "x".repeat(200_000));
+    let buffers = &server.state.backend.buffers;
+    let _unconfirmed = buffers.reserve_unconfirmed(&"acme".parse().unwrap(), 1 << 20);
+    let request = json!({"type": "store_sql", "sql_id": 1, "sql": sql});
+    let message = json!({"type": "request", "request_id": 1, "request": request});
+    for kind in [ErrorKind::Unavailable, ErrorKind::Overloaded] {
+        let fail_probe = || *server.backend.next_error.lock() = Some(kind);
+        // This body is not JSON, so it would get HTTP 400 if it were read.
+        fail_probe();
+        let response = server.call_router("/t/acme/v3/pipeline", &token, sql.clone().into());
+        assert_eq!(response.await.status(), 429);
+
+        let (mut client, _) = server.connect(Some(&token)).await;
+        fail_probe();
+        let response = client.exchange_message(message.clone()).await;
+        assert_eq!(response["type"], "hello_error");
+        assert_eq!(response["error"]["code"], "OVERLOADED");
+
+        let (mut client, _) = server.connect(Some(&token)).await;
+        client.open_stream(1).await;
+        assert_eq!(client.run_sql(1, "SELECT 1").await["type"], "response_ok");
+        fail_probe();
+        let response = client.exchange_message(message.clone()).await;
+        assert_eq!(response["type"], "response_ok");
+    }
+}

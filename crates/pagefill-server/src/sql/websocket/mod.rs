@@ -9,6 +9,7 @@ mod router;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Extension;
@@ -75,6 +76,8 @@ struct SocketState {
     token: Mutex<Option<String>>,
     /// The grant of `token`, also once that has expired.
     pub latest_grant: Mutex<Option<Grant>>,
+    /// Whether the tenant has accepted the token of any request.
+    pub has_accepted_request: AtomicBool,
 }
 
 impl SocketState {
@@ -163,6 +166,7 @@ async fn serve_socket(
         drain: Drain::default(),
         flow: FlowControl::new(state.backend.buffers.clone(), tenant.clone()),
         latest_grant: Mutex::default(),
+        has_accepted_request: AtomicBool::new(false),
         token: Mutex::default(),
         state,
         tenant,
@@ -318,12 +322,15 @@ impl Connection {
         Closure::with_hello_error(close_code::AWAY, error)
     }
 
-    /// Removes the limit on reads, unless the tenant refuses the token of `grant`.
+    /// Removes the limit on reads, once the tenant has accepted the token of `grant`.
     async fn confirm_token(&mut self, grant: Grant) -> Result<(), ApiError> {
         if !self.is_confirmed {
             let SocketState { state, tenant, .. } = &*self.socket;
             let token = self.socket.token.lock().clone();
-            (state.backend.confirm_token(tenant, token.as_deref(), grant)).await?;
+            let has_accepted_request = self.socket.has_accepted_request.load(Relaxed);
+            (state.backend)
+                .confirm_token(tenant, token.as_deref(), grant, has_accepted_request)
+                .await?;
             self.is_confirmed = true;
             self.read_limit.remove();
         }

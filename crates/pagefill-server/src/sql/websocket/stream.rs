@@ -1,6 +1,7 @@
 //! The task that runs the requests of one WebSocket stream, in order, each as a backend pipeline.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagefill_cluster::Grant;
@@ -419,6 +420,7 @@ impl StreamTask {
         effects: &StreamEffects,
         error: Option<&Error>,
     ) {
+        self.socket.has_accepted_request.store(true, Relaxed);
         let mut expected = ExpectedTransaction::new(was_in_transaction);
         self.is_connection_modified |= effects.may_modify_connection;
         expected.apply_boundaries(&effects.boundaries);
