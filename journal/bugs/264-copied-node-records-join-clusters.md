@@ -26,3 +26,14 @@ One bucket behind several endpoints must not silently become two clusters. So a 
 Two stores that have the same endpoint, such as `localhost` on different hosts, get the same default name. No fix is possible for two such clusters that also share a key, reach each other's servers and have `nodes/` copied both ways: their configurations are equal, and so is everything that a server can read about its peers. A default that includes the host would split one cluster whose servers each reach the bucket through a local proxy. `--cluster-name` tells them apart. A record without a name no longer matters, since its server [has no version in common](312-wrong-list-and-empty-fork-beside-0fdca77.md).
 
 The case with `--same-name` is the expected failure.
+
+## Tried for equal names
+
+A starting server usually calls the other cluster before its record has been copied there, and is refused. If its record has been in its own bucket throughout, that proves two buckets. A prototype remembered this for good, and refused that peer in both directions.
+
+| Trigger, on real processes | Without it | With it |
+|---|---|---|
+| That of `--same-name` | The original's row is deleted | Kept, 2 of 2 runs |
+| The original's server is paused until the record is copied | Not run | Deleted, 2 of 2 runs |
+
+So it only turns the bug into a race between the copy and the first call. It also adds a refusal that nothing but a restart ends, which [the design avoids](../bucket-identity.md). It was removed.

@@ -15,6 +15,7 @@
 - **Tests:** `restore_points::commit_of_a_server_that_has_seen_only_wrong_dates_expires_nothing_early`, bounded by `fast_host_delays_no_expiry`. The first replaces the expected failure in `clock.rs`, which demanded that the host's clock date a commit although it had never agreed with the store.
 - **Cost:** while the clocks agree, a read of the wall clock for each record, and one listing for each collection that has something to expire. Under a lead, one concurrent PUT a minute for each tenant that commits. After the correction, all expiry is late by the lead, for one retention.
 - **Not fixed:** the commit keeps its past date, so `--timestamp` with a time before it includes it. `tests/cases/backup/past_date_selects_later_state.py` is the expected failure. The server has no way to tell which of its two clocks is right.
+- **Tried:** refusing `--timestamp` from the earliest to the latest date that a stored lead allows. The case then got an error instead of the wrong state. But a fast host stores the same lead: with one server 90 s ahead and a correct `Date`, a restore that had been right was refused, and by reading every tenant's would be, for all the time in which that host commits. A `Date` 50 s behind stores no lead, and still gave the wrong state. It was removed.
 - **Limit:** a collector of `0059abb1` ignores the leads, and `copy` omits them.
 
 | Rejected | Why |

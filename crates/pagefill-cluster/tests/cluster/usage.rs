@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use pagefill_cluster::{ErrorKind, UsageOrder, UsageQuery};
+use pagefill_format::Durability;
 use pagefill_hrana::{CursorChunk, PipelineRequest, StreamRequest};
 use pagefill_sql::Access;
 use pagefill_store::{Priority, Store};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::support::{execute_sql, start_cluster};
+use crate::{
+    crashes::Cluster,
+    support::{execute_sql, start_cluster},
+};
 
 #[tokio::test(start_paused = true)]
 async fn counts_older_than_a_minute_outlive_their_server() {
@@ -199,4 +203,40 @@ async fn expected_failure_of_bug_534_counts_of_the_last_minute_are_lost_with_the
     let report = survivor.usage.query_usage(query).await.unwrap();
     let row_count = report.tenants[0].written_row_count;
     assert_eq!(row_count, 0, "bug 534 is fixed; expect 2 rows");
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_failure_of_bug_534_request_counts_twice_in_a_failover() {
+    for sql in ["INSERT INTO item VALUES (1)", "SELECT * FROM item"] {
+        let cluster = Cluster::start(4, Durability::Replicated).await;
+        let group @ [owner, ..] = cluster.get_group(0).await;
+        let router = (0..4).find(|index| !group.contains(index)).unwrap();
+        let count_requests = async || {
+            let query = UsageQuery {
+                tenant: None,
+                includes_statements: false,
+                range_ms: 0..u64::MAX,
+                order: UsageOrder::Cpu,
+                limit: 1,
+            };
+            let report = cluster.get_node(router).usage.query_usage(query).await;
+            report.unwrap().tenants[0].request_count
+        };
+        cluster.execute(router, sql).await.unwrap();
+        let previous_count = count_requests().await;
+        // The owner answers, and is cut off before its reply arrives.
+        let link = [owner, router].map(|index| cluster.processes[index].address.clone());
+        (cluster.network.reply_delays.lock()).insert(link, Duration::from_secs(60));
+        let isolate_owner = async {
+            sleep(Duration::from_millis(5)).await;
+            cluster.isolate_server(owner);
+        };
+        let (result, ()) = tokio::join!(cluster.execute(router, sql), isolate_owner);
+        result.unwrap();
+        cluster.network.reply_delays.lock().clear();
+        cluster.network.unresponsive_ids.lock().clear();
+        sleep(Duration::from_secs(61)).await;
+        let request_count = count_requests().await - previous_count;
+        assert_eq!(request_count, 2, "bug 534 is fixed for {sql}; expect 1");
+    }
 }
