@@ -14,13 +14,7 @@ from support.power_loss import Disk
 from support.processes import run_command
 from support.sql import generate_series
 
-CASES = [
-    Case(
-        bug=530,
-        expected_failure=r"to outlast a stall of 10 s; got SQLITE_IOERR.*has stalled for 5s",
-        intermittent="the request races with its own thread",
-    )
-]
+CASES = [Case(bug=530)]
 
 STALL_DURATION_S = 10
 

@@ -87,7 +87,14 @@ pub(crate) struct Outcome {
 }
 
 /// A job and where its outcome goes, until a thread takes it or its request withdraws it.
-type QueuedWriter = Arc<Mutex<Option<(Job, oneshot::Sender<Result<Outcome, RequestError>>)>>>;
+type QueuedWriter = Arc<Mutex<Option<Writer>>>;
+
+struct Writer {
+    job: Job,
+    outcome: oneshot::Sender<Result<Outcome, RequestError>>,
+    /// Ends the request's wait for the lock, in which it would count as a waiter behind its own job.
+    started: oneshot::Sender<()>,
+}
 
 #[derive(Default)]
 pub(crate) struct WriterQueue(Mutex<VecDeque<QueuedWriter>>);
@@ -323,8 +330,9 @@ impl WriterQueue {
         let started_at = Instant::now();
         let writers = std::iter::from_fn(|| self.0.lock().pop_front())
             .filter_map(|writer| writer.lock().take());
-        for (job, outcome) in writers.take(MAX_WRITER_BATCH_LENGTH) {
-            _ = outcome.send(job.run_on_thread(&mut write_guard));
+        for writer in writers.take(MAX_WRITER_BATCH_LENGTH) {
+            _ = writer.started.send(());
+            _ = (writer.outcome).send(writer.job.run_on_thread(&mut write_guard));
             // Without a guard, the job's transaction is still open and has kept the lock, or it has yielded it.
             if write_guard.is_none() || started_at.elapsed() >= MAX_WRITER_BATCH_DURATION {
                 break;
@@ -336,9 +344,14 @@ impl WriterQueue {
 impl Owner {
     /// Runs `job` with the write lock. After an error other than that of a panic it has not committed.
     pub async fn run_write_job(self: &Arc<Self>, job: Job) -> Result<Outcome, RequestError> {
-        let ((sender, mut outcome), lease) = (oneshot::channel(), job.lease.clone());
+        let ((sender, outcome), lease) = (oneshot::channel(), job.lease.clone());
         let deadline = job.start_deadline;
-        let writer = Arc::new(Mutex::new(Some((job, sender))));
+        let (started_sender, mut started) = oneshot::channel();
+        let writer = Arc::new(Mutex::new(Some(Writer {
+            job,
+            outcome: sender,
+            started: started_sender,
+        })));
         self.get_sessions()
             .writers
             .0
@@ -347,7 +360,7 @@ impl Owner {
         while writer.lock().is_some() {
             let error = tokio::select! {
                 biased;
-                outcome = &mut outcome => return outcome.map_err(|_| report_panic())?,
+                _ = &mut started => break,
                 () = self.stepped_down.cancelled() => {
                     ErrorKind::Unavailable.with_message("the owner has stepped down")
                 }
