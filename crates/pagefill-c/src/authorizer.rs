@@ -20,13 +20,13 @@ use crate::error::{Error, Result};
 use crate::handle::open_memory_database;
 use crate::options::configure_option;
 use crate::rows::prepare_statement;
-use crate::temporary_schema::TemporarySchema;
+use crate::temporary_schema::{TEMPORARY_SCHEMA_SQL, TemporarySchema};
 
 /// The version alone can repeat with another schema, after a restore in place.
 const VERSION_SQL: &str = "SELECT (SELECT schema_version FROM pragma_schema_version) || ' ' || total(length(sql)) \
                            FROM main.sqlite_schema";
-const FUNCTION_SQL: &str =
-    "SELECT name, narg, type = 's' FROM pragma_function_list WHERE NOT builtin";
+/// Its columns begin with `name`, `builtin`, `type`, `enc` and `narg`. `pragma_function_list` would take a snapshot.
+const FUNCTION_SQL: &str = "PRAGMA function_list";
 /// Each definition, with the stage in which it is created. A virtual table can take its columns from
 /// a table or a view, even one named like its `_content` table, and creates its own shadow tables.
 const SCHEMA_SQL: &str = "
@@ -76,10 +76,10 @@ pub struct Authorizer {
     version: Option<String>,
     /// The objects of the copy, unless a script has changed it.
     definitions: Option<HashSet<Definition>>,
-    /// The result of [`FUNCTION_SQL`], or empty.
+    /// The rows of [`FUNCTION_SQL`] that are not built in, or none.
     functions: Vec<Row>,
     /// Absent until it is needed, and once it may be outdated.
-    pub temporary_schema: Option<TemporarySchema>,
+    temporary_schema: Option<TemporarySchema>,
     /// Whether the callback has returned `SQLITE_IGNORE` for the current statement.
     has_ignored_action: bool,
 }
@@ -125,6 +125,29 @@ unsafe extern "C" fn skip_call(
 ) {
 }
 unsafe extern "C" fn skip_result(_: *mut ffi::sqlite3_context) {}
+
+/// `database` must be open, and `functions` are rows of [`FUNCTION_SQL`].
+pub unsafe fn define_functions(database: *mut ffi::sqlite3, functions: &[Row]) -> Result<()> {
+    for row in functions {
+        let name = CString::new(row.get::<String>(0)?).unwrap_or_default();
+        let (count, is_scalar) = (row.get(4)?, row.get::<String>(2)? == "s");
+        let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
+        let (name, data) = (name.as_ptr(), ptr::null_mut());
+        let (call, result) = (Some(skip_call as _), Some(skip_result as _));
+        // SAFETY: the database is open, and the functions use no argument.
+        unsafe {
+            match is_scalar {
+                true => ffi::sqlite3_create_function_v2(
+                    database, name, count, flags, data, call, None, None, None,
+                ),
+                false => ffi::sqlite3_create_window_function(
+                    database, name, count, flags, data, call, result, result, call, None,
+                ),
+            }
+        };
+    }
+    Ok(())
+}
 
 /// A query that fails unless the tenant has the schema of an authorization.
 pub struct Guard {
@@ -213,6 +236,35 @@ impl Authorizer {
         Guard { version }
     }
 
+    fn fetch_functions(&mut self, query: &mut impl FnMut(&str) -> Result<Vec<Row>>) -> Result<()> {
+        if self.functions.is_empty() {
+            self.functions = query(FUNCTION_SQL)?;
+            self.functions.retain(|row| row.get(1) == Ok(false));
+            self.temporary_schema = None;
+        }
+        Ok(())
+    }
+
+    /// Returns the copy of the temporary objects. `query` runs SQL on the tenant. It is not called unless
+    /// the connection `uses_objects`: it has created one, or is about to.
+    pub fn load_temporary_schema(
+        &mut self,
+        uses_objects: bool,
+        mut query: impl FnMut(&str) -> Result<Vec<Row>>,
+    ) -> Result<&TemporarySchema> {
+        if uses_objects {
+            self.fetch_functions(&mut query)?;
+        }
+        let schema = match self.temporary_schema.take() {
+            Some(schema) => schema,
+            None if uses_objects => {
+                TemporarySchema::new(&query(TEMPORARY_SCHEMA_SQL)?, &self.functions)?
+            }
+            None => TemporarySchema::new(&[], &self.functions)?,
+        };
+        Ok(self.temporary_schema.insert(schema))
+    }
+
     /// Copies the schema again if it has changed, and returns whether it has. `query` runs SQL on the tenant.
     pub fn refresh_schema(
         &mut self,
@@ -225,9 +277,7 @@ impl Authorizer {
         if version == self.version {
             return Ok(false);
         }
-        if self.functions.is_empty() {
-            self.functions = query(FUNCTION_SQL)?;
-        }
+        self.fetch_functions(&mut query)?;
         let read_definition = |row: &Row| {
             let (sql, is_temporary, stage) = (row.get(0)?, row.get(1)?, row.get(2)?);
             Ok(Definition {
@@ -303,28 +353,6 @@ impl Authorizer {
         }
     }
 
-    fn define_functions(&self) -> Result<()> {
-        for row in &self.functions {
-            let name = CString::new(row.get::<String>(0)?).unwrap_or_default();
-            let (count, is_scalar) = (row.get(1)?, row.get(2)?);
-            let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_DETERMINISTIC | ffi::SQLITE_INNOCUOUS;
-            let (database, name, data) = (self.database, name.as_ptr(), ptr::null_mut());
-            let (call, result) = (Some(skip_call as _), Some(skip_result as _));
-            // SAFETY: the database is open, and the functions use no argument.
-            unsafe {
-                match is_scalar {
-                    true => ffi::sqlite3_create_function_v2(
-                        database, name, count, flags, data, call, None, None, None,
-                    ),
-                    false => ffi::sqlite3_create_window_function(
-                        database, name, count, flags, data, call, result, result, call, None,
-                    ),
-                }
-            };
-        }
-        Ok(())
-    }
-
     fn reset_schema(&mut self) -> Result<()> {
         self.version = None;
         // SAFETY: the database is null or open, and has no statement.
@@ -332,8 +360,8 @@ impl Authorizer {
             ffi::sqlite3_close(self.database);
             open_memory_database(&mut self.database, 0)?;
             ffi::sqlite3_set_authorizer(self.database, None, ptr::null_mut());
+            define_functions(self.database, &self.functions)
         }
-        self.define_functions()
     }
 
     /// `is_temporary` means that [`Self::temporary_schema`] covers `statement`.

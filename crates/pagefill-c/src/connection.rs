@@ -24,7 +24,6 @@ use crate::location::{Location, check_link_file};
 use crate::options::Options;
 use crate::quoting::{requote_names, restore_names};
 use crate::raw_sql::report_invalid_sql;
-use crate::temporary_schema::{TEMPORARY_SCHEMA_SQL, TemporarySchema};
 
 const MAX_DESCRIPTION_COUNT: usize = 2048;
 /// Longer statements are rarely repeated.
@@ -169,15 +168,10 @@ impl Connection {
         if !is_candidate {
             return Ok(false);
         }
-        if let Some(schema) = &authorizer.temporary_schema {
-            return Ok(schema.covers_statement(statement.sql));
-        }
-        let (had_deferral, mut rows) = (self.remote.has_pending_deferral(), Vec::new());
-        if has_objects {
-            let query = self.remote.execute(TEMPORARY_SCHEMA_SQL, ());
-            rows = self.executor.block_on(query)?.rows;
-        }
-        let schema = (authorizer.temporary_schema).insert(TemporarySchema::new(&rows)?);
+        let had_deferral = self.remote.has_pending_deferral();
+        let query = |sql: &str| Ok(self.executor.block_on(self.remote.execute(sql, ()))?.rows);
+        let uses_objects = has_objects || statement.kind == StatementKind::SchemaWrite;
+        let schema = authorizer.load_temporary_schema(uses_objects, query)?;
         let is_temporary = schema.covers_statement(statement.sql);
         self.restore_deferral(had_deferral)?;
         Ok(is_temporary)

@@ -9,16 +9,20 @@ use std::ptr;
 use libsqlite3_sys as ffi;
 use pagefill_client::Row;
 
-use crate::authorizer::execute_locally;
+use crate::authorizer::{define_functions, execute_locally};
 use crate::error::Result;
 use crate::handle::open_memory_database;
+use crate::options::configure_option;
 use crate::rows::prepare_statement;
 
 /// Each definition, and whether it may be missing from the copy, as a trigger on a table of the tenant is.
-/// A virtual table can read the tenant, and is omitted.
+/// A virtual table creates its own shadow tables.
 pub const TEMPORARY_SCHEMA_SQL: &str = "
-    SELECT iif(type = 'index', sql, 'CREATE TEMP' || substr(sql, 7)), type = 'trigger' FROM temp.sqlite_schema
-    WHERE sql NOT LIKE 'CREATE VIRTUAL TABLE %' AND substr(name, 1, 7) <> 'sqlite_' ORDER BY rowid";
+    SELECT CASE WHEN type = 'index' THEN sql
+        WHEN type <> 'table' THEN 'CREATE TEMP' || substr(sql, 7)
+        WHEN rootpage = 0 THEN 'CREATE VIRTUAL TABLE temp.' || substr(sql, 22)
+        ELSE 'CREATE TEMP TABLE IF NOT EXISTS' || substr(sql, 13) END, type = 'trigger'
+    FROM temp.sqlite_schema WHERE substr(name, 1, 7) <> 'sqlite_' ORDER BY rowid";
 
 pub struct TemporarySchema {
     pub database: *mut ffi::sqlite3,
@@ -26,8 +30,8 @@ pub struct TemporarySchema {
 }
 
 impl TemporarySchema {
-    /// `rows` is the result of [`TEMPORARY_SCHEMA_SQL`].
-    pub fn new(rows: &[Row]) -> Result<Self> {
+    /// `rows` is the result of [`TEMPORARY_SCHEMA_SQL`], and `functions` are as for [`define_functions`].
+    pub fn new(rows: &[Row], functions: &[Row]) -> Result<Self> {
         let mut schema = Self {
             database: ptr::null_mut(),
             is_complete: true,
@@ -36,6 +40,7 @@ impl TemporarySchema {
         unsafe {
             open_memory_database(&mut schema.database, 0)?;
             ffi::sqlite3_set_authorizer(schema.database, None, ptr::null_mut());
+            define_functions(schema.database, functions)?;
             for row in rows {
                 let (sql, is_optional): (String, bool) = (row.get(0)?, row.get(1)?);
                 schema.is_complete &= execute_locally(schema.database, &sql) || is_optional;
@@ -48,6 +53,8 @@ impl TemporarySchema {
     pub fn covers_statement(&self, sql: &str) -> bool {
         // SAFETY: the database is open, and a text is used before the next step.
         unsafe {
+            // A foreign key's action can fire a trigger that uses the tenant.
+            configure_option(self.database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, 1);
             let Ok(program) = prepare_statement(self.database, format!("EXPLAIN {sql}")) else {
                 return false;
             };

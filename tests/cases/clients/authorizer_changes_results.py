@@ -38,6 +38,15 @@ COUNTER_SEQUENCES = [
     [TEMPORARY_TABLE, "INSERT INTO documents VALUES ('a'), ('b'), ('c')"],
     # After the rollback, `log` is the tenant's table again.
     ["BEGIN", "CREATE TEMP TABLE log(id UNIQUE)", "INSERT OR ROLLBACK INTO log VALUES (1), (1)", "DELETE FROM log"],
+    # Only with foreign keys does the last statement reach the tenant.
+    [
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TEMP TABLE batch(id INTEGER PRIMARY KEY)",
+        "CREATE TEMP TABLE item(id REFERENCES batch ON DELETE CASCADE)",
+        "CREATE TEMP TRIGGER removal AFTER DELETE ON item BEGIN INSERT INTO log VALUES (old.id); END",
+        "INSERT INTO batch VALUES (1)",
+        "PRAGMA foreign_keys = ON; DELETE FROM batch",
+    ],
 ]
 
 

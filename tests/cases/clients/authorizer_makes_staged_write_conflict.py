@@ -1,8 +1,8 @@
 """With PHP's `SQLite3`, a transaction that fills a temporary table and then copies it fails with `SQLITE_BUSY`.
 
 The transaction has read no table of the tenant, and another connection commits to an unrelated table. On a file in
-WAL mode it commits. With `--script` the transaction also creates the table, and fills it with scripts. `--control` uses
-PDO, which sets no authorizer.
+WAL mode it commits. With `--script` the transaction creates a full-text table, and fills it with scripts.
+`--control` uses PDO, which sets no authorizer.
 """
 
 import sys
@@ -18,12 +18,15 @@ PROGRAM = """<?php
 $database = $argv[2] == 'PDO' ? new PDO("sqlite:$argv[1]") : new SQLite3($argv[1]);
 if ($database instanceof SQLite3) $database->enableExceptions(true);
 $database->exec('PRAGMA journal_mode = WAL; CREATE TABLE items(name); CREATE TABLE visits(id)');
-$statements = ['CREATE TEMP TABLE staging(name)', 'BEGIN'];
+$definition = $argv[3] ? 'VIRTUAL TABLE temp.staging USING fts5(name)' : 'TEMP TABLE staging(name)';
+$statements = ["CREATE $definition", 'BEGIN'];
+// A file lacks the servers' functions.
+$function = str_ends_with($argv[1], '.pagefill') ? 'sha256' : 'hex';
 $database->exec(implode(';', $argv[3] ? array_reverse($statements) : $statements));
 $insertion = $database->prepare('INSERT INTO staging VALUES (?)');
 $insertion->bindValue(1, str_repeat('x', 10000));
 for ($index = 0; $index < 150; $index++) {
-    $sql = "INSERT INTO staging VALUES ('" . str_repeat('x', 10000) . "'); SELECT count(*) FROM staging";
+    $sql = "INSERT INTO staging VALUES ('" . str_repeat('x', 10000) . "'); SELECT $function(count(*)) FROM staging";
     $argv[3] ? $database->exec($sql) : $insertion->execute();
 }
 // Another process, because its write may wait for this transaction.
