@@ -145,7 +145,7 @@ A frozen process may return at any time, and must then find its revocations.
 
 - All leases are listed under one prefix, so one slow link still ends them all. Reads then go to the store.
 - A server that alone is slow, but still answered, keeps its tenants unless their commits stall.
-- **Recovery under a tight limit on the bucket is not shown.** `overload` with 1,500 reads a second and 80% of requests throttled for 20 s gave no result in 170 s on either build. With 900 a second, near the traffic's own demand, most requests still failed 30 s after the throttling, both before and with the first version of these changes. That version had no early retry of the lease, and the machine was oversubscribed.
+- **Recovery under a tight limit on the bucket is slow.** `overload` with 1,500 reads a second and 80% of requests throttled for 20 s gave no result in 170 s on either build. With 900 a second, near the traffic's own demand, most requests still failed 30 s after the throttling, both before and with the first version of these changes. That version had no early retry of the lease, and the machine was oversubscribed. One later run of `e93a758c` did recover: 8 servers with 200 tenants of 10 MB, a limit of 300 reads a second, and a demand of about 320 reads and writes. 80% of the requests were throttled for 20 s. In the next 5 s, 20% failed, the last one failed within 25 s, and p99 was under 1 s after 30 s. No tenant moved.
 - None of this has run with 600 servers.
 
 ## The resulting rules

@@ -52,7 +52,7 @@ Two first forms missed their bugs. A gateway that recovers before it delivers th
 | A longer `--takeover-timeout` | It changes the system under test |
 | Always excuse the errors of a takeover, and `OVERLOADED` | Chosen. Every other error still needs its own kind of fault |
 
-So `cargo test` cannot detect a needless takeover. The long form without `--busy-machine` can. At a load average of 70 it reported two `STREAM_EXPIRED` in 120 faults, at the kill of a server that was not that tenant's owner 1 s earlier. It has not run on an idle machine.
+An `OVERLOADED` after 8 s is a timeout of the write lock, and needs a fault on a busy machine too. But `cargo test` cannot detect a needless takeover. The long form without `--busy-machine` can. At a load average of 70 it reported two `STREAM_EXPIRED` in 120 faults, at the kill of a server that was not that tenant's owner 1 s earlier. It has not run on an idle machine.
 
 The first rules allowed `OUTCOME_UNKNOWN` only for a request that commits. A server also returns it for a statement inside a transaction, which the manual allows. A driver may not.
 
@@ -84,6 +84,13 @@ After the fix of [bug 388](bugs/388-abandoned-write-stalls-other-clients.md), 1 
 | `test_transfers.py` | **Weaker:** native drivers now repeat in every mode, but could still report an unknown outcome | They may not. The history check has their unknown outcomes. The allowance of bug 469 is the manual's, and has planted violations |
 | A takeover past a stale record | **Weaker:** only with `accept-data-loss` | A second test has two logs and no operator |
 | A key that is too old | **Lost:** the key is now found in the log | `timed_key_from_before_the_retained_log_never_runs_again` |
+| `upload_beyond_the_backlog_limit_…` | **Weaker:** with two transactions of 70 MB, it passed without the fix of bug 239 | An unshipped commit and one of 132 MB exceed the limit together. It fails without that fix |
+| The case of bug 212 with `--cursor` | **Weaker:** by reading, its last write no longer reaches the disk under the write lock | `stalled_temporary_file.rs` waits until a cursor stalls. That found [bug 541](bugs/541-failed-cursor-keeps-write-lock.md) |
+| `slow_server_refuses_although_its_queue_is_short` | Its 2 s are the manual's, but the delay had no bound for 1.8 s | Each period has one, down to 120 ms |
+| Two tests of bug 88 | The same assertions, after 120 s of virtual time in place of 4 s or none | 15 s, for the store client's timeout of 10 s |
+| The case of bug 480 | Stricter for the other tenants' p99. It no longer counted a read that failed before the fault | It does again |
+| The case of bug 398's decoding | **Weaker:** CI skips it, so no test there covers Python's heartbeats during a conversion | None: its timeout of 1 s would fail by chance |
+| `lateness.rs`, and bug 184's expected failure | The counts and the message are still exact. Bug 480's test fails without its fix | None |
 
 ## The model check
 

@@ -40,7 +40,7 @@ def check_reads(cluster: Cluster, is_control: bool) -> str:
     samples = json.loads((directory / "report.json").read_text())["samples"]
     group = "lost tenants' reads" if "--lost-tenants" in sys.argv else "other tenants' reads"
     reads = [sample for name, values in samples.items() if group in name and "before" not in name for sample in values]
-    failure_count = sum(sample["outcome"] != "Correct" for sample in reads)
+    failure_count = sum(sample["outcome"] != "Correct" for name in samples if group in name for sample in samples[name])
     latencies = sorted(sample["latency_ms"] for sample in reads)
     p99_ms = latencies[len(latencies) * 99 // 100]
     summary = f"{failure_count} of {len(reads)} {group} failed, and their p99 was {p99_ms:.0f} ms"

@@ -924,16 +924,18 @@ async fn drain_does_not_stop_writes_if_the_peers_puts_recover_before_any_gets() 
 
 #[tokio::test(start_paused = true)]
 async fn upload_beyond_the_backlog_limit_refuses_writes_only_in_a_store_outage() {
-    // With this much memory neither transaction spills, so each is uploaded after its commit.
+    // With this much memory the transaction does not spill, and is uploaded after its commit.
     let network = std::sync::Arc::new(crate::support::Network::default());
     *network.page_memory.lock() = Some(bytesize::ByteSize::gib(2));
     let cluster = Cluster::start_on(network, 3, Durability::Replicated).await;
     let [owner, ..] = cluster.get_group(0).await;
     cluster.set_put_delay(owner, Duration::from_secs(8));
-    cluster.insert_rows(owner, 1).await;
-    let sql = "INSERT INTO item SELECT zeroblob(14000000) FROM json_each('[0,1,2,3,4]')";
+    // Only the two together exceed 128 MiB. A larger transaction is uploaded before its commit.
+    let unshipped_insert = "INSERT INTO item VALUES (zeroblob(3500000))";
+    cluster.execute(owner, unshipped_insert).await.unwrap();
+    let sql = "INSERT INTO item SELECT zeroblob(13200000) FROM json_each('[0,1,2,3,4,5,6,7,8,9]')";
     let execute = |sql| timeout(Duration::from_millis(1500), cluster.execute(owner, sql));
-    for sql in [sql, sql, INSERT] {
+    for sql in [sql, INSERT] {
         execute(sql).await.expect_err("the write must wait");
     }
     cluster.stall_store_reads(true);
