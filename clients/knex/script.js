@@ -10,7 +10,8 @@ const SETTING_QUERIES = new Map([
 ]);
 /** Without such an object, later statements would succeed with another effect. */
 const SILENT_OBJECT_QUERY = `SELECT min(name) FROM temp.sqlite_schema
-  WHERE type = 'trigger' OR name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema)`;
+  WHERE type = 'trigger'
+  OR name NOT GLOB 'sqlite_*' AND name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema)`;
 
 /**
  * @typedef {object} ScriptState

@@ -71,7 +71,8 @@ impl ConnectionState {
             .collect();
         if self.may_have_temporary_objects && !self.settings.contains_key(TRANSIENT_SETTING) {
             // Inside a transaction, a rollback could bring a dropped object back.
-            let sql = "SELECT 1 FROM sqlite_temp_master LIMIT 1";
+            // SQLite keeps `sqlite_sequence` and `sqlite_stat1` after their last table is dropped.
+            let sql = "SELECT 1 FROM sqlite_temp_master WHERE name NOT GLOB 'sqlite_*' LIMIT 1";
             steps.push(create_step(Some(BatchCond::IsAutocommit), sql));
         }
         // Any other form ends the server's tracking of a transaction object of `@libsql/client`.

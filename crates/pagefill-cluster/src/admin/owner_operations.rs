@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use derive_new::new;
 use pagefill_format::{Seal, Successor, TenantName};
-use pagefill_storage::{CompactionGoal, finish_deletion};
+use pagefill_storage::{CompactionGoal, Log, finish_deletion};
 use pagefill_store::Priority;
 use tokio::time::{sleep, timeout};
 
@@ -110,11 +110,16 @@ impl OwnerOperations {
         let prepare = async {
             let cause = Some(CancellationCause::DeletionOrRestore);
             let quiescence = self.handovers.quiesce(&owner, &replica, cause).await?;
+            // No reader would reach a seal after a lost record, and the deletion discards this copy.
+            let end = replica.log.lock_head().get_known_end();
+            if let Some(gap) = Log::find_gap(&bucket, end).await {
+                return Err(gap.into());
+            }
             let first_epoch = replica.log.lock_head().state.first_epoch;
             bucket.announce_deletion(first_epoch).await?;
-            Ok::<_, RequestError>(quiescence)
+            Ok::<_, RequestError>((quiescence, end))
         };
-        let _quiescence = match prepare.await {
+        let (_quiescence, end) = match prepare.await {
             // An earlier attempt may still be running here.
             Err(_) if attempt.retry.is_some() => return Ok(Reply::Interrupted),
             result => result?,
@@ -131,7 +136,11 @@ impl OwnerOperations {
             .await;
         if let Reply::Done = reply {
             // The tombstone unlists the tenant and revokes its tokens, so success needs it.
-            let tombstone = finish_deletion(&bucket).await;
+            let tombstone = match finish_deletion(&bucket).await {
+                // The name has a new tenant already, or the seal follows a lost record.
+                Ok(false) => Log::find_gap(&bucket, end).await.map_or(Ok(()), Err),
+                result => result.map(drop),
+            };
             self.replication.close_replica(&replica, false).await;
             self.process
                 .spawn(self.collector.clone().complete_deletion(tenant.clone()));

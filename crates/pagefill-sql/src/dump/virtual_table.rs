@@ -121,7 +121,25 @@ impl<'a> VirtualTable<'a> {
         // A query does not return the locale of a value.
         let has_locales = table.declaration.get_value("locale") == Some("1")
             && !table.declaration.is_index_only();
-        Ok((!has_locales && !table.is_too_large(connection)?).then_some(table))
+        let needs_copy = has_locales
+            || table.is_too_large(connection)?
+            || table.has_byte_order_mark(connection)?;
+        Ok((!needs_copy).then_some(table))
+    }
+
+    /// An insertion into a full-text table would take such a stored prefix for the text's byte order, and drop it.
+    fn has_byte_order_mark(&self, connection: &Connection) -> rusqlite::Result<bool> {
+        let has_texts = self.rowid_name.is_some() && !self.declaration.is_index_only();
+        if !has_texts || self.encoding == TextEncoding::Utf8 {
+            return Ok(false);
+        }
+        let conditions = Vec::from_iter(self.columns.iter().map(|name| {
+            let name = quote_name(name);
+            format!("substr(CAST({name} AS BLOB), 1, 2) IN (x'feff', x'fffe')")
+        }));
+        let (name, conditions) = (self.format_name(), conditions.join(", "));
+        let sql = format!("SELECT 1 FROM {name} WHERE 1 IN ({conditions})");
+        connection.prepare(&sql)?.exists([])
     }
 
     fn is_too_large(&self, connection: &Connection) -> rusqlite::Result<bool> {

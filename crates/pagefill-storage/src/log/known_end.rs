@@ -1,9 +1,10 @@
 //! A proof of how far a log has reached, which stays valid outside the process that has seen it.
 
 use pagefill_format::{Epoch, Position};
+use pagefill_store::Priority;
 use serde::{Deserialize, Serialize};
 
-use crate::{Log, LogHead};
+use crate::{Log, LogHead, StorageError, TenantBucket};
 
 /// Every record before `position` has been in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,22 @@ impl LogHead {
 }
 
 impl Log {
+    /// Returns the `LogGap` that keeps a new reader of `bucket` from reaching `end`, and stores its
+    /// proof. Any other failure of the reads gives `None`.
+    pub async fn find_gap(bucket: &TenantBucket, end: Option<KnownEnd>) -> Option<StorageError> {
+        let end = end?;
+        let log = Self::open(bucket.clone(), Priority::Commit).await.ok()?;
+        log.record_known_end(end);
+        let error = log.read_to_end(Priority::Commit).await.err()?;
+        if !matches!(error, StorageError::LogGap { .. }) {
+            return None;
+        }
+        if let Err(error) = log.store_proof().await {
+            tracing::warn!(tenant = %bucket.tenant, %error, "cannot store the proof of lost records");
+        }
+        Some(error)
+    }
+
     /// Like `record_proof`, unless `end` belongs to another log. The head is at or after the floor
     /// from which `end` was derived, if its manifest was read after that.
     pub fn record_known_end(&self, end: KnownEnd) {
