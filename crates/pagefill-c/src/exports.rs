@@ -158,7 +158,7 @@ intercept! {
     }
     fn sqlite3_reset(handle: Stmt) -> c_int {
         with_statement(handle, |statement, _| {
-            statement.reset().map_or_else(|error| error.report(ffi::sqlite3_db_handle(handle)), |()| ffi::SQLITE_OK)
+            report_reset(ffi::sqlite3_db_handle(handle), statement.reset())
         })
     }
     fn sqlite3_finalize(handle: Stmt) -> c_int {
@@ -322,8 +322,8 @@ unsafe fn finalize_statement(handle: Stmt) -> Option<c_int> {
     unsafe {
         let database = ffi::sqlite3_db_handle(handle);
         let (code, must_close) = with_tenant(database, |tenant| {
-            let result = tenant.statements.remove(&handle)?.reset();
-            let code = result.map_or_else(|error| error.report(database), |()| ffi::SQLITE_OK);
+            let outcome = tenant.statements.remove(&handle)?.reset();
+            let code = report_reset(database, outcome);
             Some((code, tenant.is_closing && tenant.statements.is_empty()))
         })??;
         if must_close {
@@ -331,6 +331,14 @@ unsafe fn finalize_statement(handle: Stmt) -> Option<c_int> {
         }
         Some(code)
     }
+}
+
+/// As in SQLite, only the reset of a statement that has run replaces the error code of `database`.
+unsafe fn report_reset(database: Database, outcome: Option<crate::error::Result<()>>) -> c_int {
+    // SAFETY: `database` is open.
+    outcome.map_or(ffi::SQLITE_OK, |result| unsafe {
+        report_result(database, result.map(|()| ffi::SQLITE_OK))
+    })
 }
 
 /// Leaves the call to SQLite, which owns the program's data, unless it cannot take effect.

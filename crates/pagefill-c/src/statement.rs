@@ -27,8 +27,8 @@ pub struct Statement {
     /// A call that could not take effect, and that has no result or one that drivers ignore. The next
     /// step fails with it.
     pub pending_error: Option<Error>,
-    /// The failure of the last step, which the next reset reports again.
-    error: Option<Error>,
+    /// The outcome of the last step, which the next reset reports again.
+    outcome: Option<Result<()>>,
 }
 
 impl Statement {
@@ -54,7 +54,7 @@ impl Statement {
                 has_current_columns: false,
                 authorizer_count: None,
                 pending_error: None,
-                error: None,
+                outcome: None,
             })
         }
     }
@@ -144,7 +144,7 @@ impl Statement {
         if !matches!(result, Ok(true)) {
             _ = self.reset();
         }
-        self.error = result.as_ref().err().cloned();
+        self.outcome = Some(result.clone().map(drop));
         result
     }
 
@@ -175,11 +175,12 @@ impl Statement {
         self.rows.advance_row()
     }
 
-    pub fn reset(&mut self) -> Result<()> {
+    /// Returns the outcome of the last step, or `None` if there was none since the last reset.
+    pub fn reset(&mut self) -> Option<Result<()>> {
         self.rows.replace_rows(Vec::new());
         // SAFETY: the handle lives as long as `self`.
         unsafe { ffi::sqlite3_reset(self.handle) };
-        self.error.take().map_or(Ok(()), Err)
+        self.outcome.take()
     }
 }
 
