@@ -94,14 +94,16 @@ fn is_date(call: &Call<'_>, index: usize) -> bool {
     get_temporal_text(call, index).is_some_and(|text| !text.contains([' ', 'T', 't']))
 }
 
-/// Accepts an IANA name, or an optional one before an offset, as in `UTC+05:30`.
+/// Accepts an IANA name, or an optional one before an offset, as in `UTC+05:30` or `+0530`.
 /// `default_name` stands for an absent name.
 fn parse_time_zone(name: &str, default_name: &str) -> Option<(TimeZone, SignedDuration)> {
     if let Ok(time_zone) = TIME_ZONES.get(name) {
         return Some((time_zone, SignedDuration::ZERO));
     }
     let (name, offset) = name.split_at(name.rfind(['+', '-'])?);
-    let magnitude = (offset[1..].parse::<Time>().ok()?).duration_since(Time::midnight());
+    // Without its designator, a time such as `0530` is refused because it could be a month and a day.
+    let time = (offset[1..].parse::<Time>()).or_else(|_| format!("T{}", &offset[1..]).parse());
+    let magnitude = time.ok()?.duration_since(Time::midnight());
     let time_zone = TIME_ZONES.get(if name.is_empty() { default_name } else { name });
     let sign = if offset.starts_with('-') { -1 } else { 1 };
     Some((time_zone.ok()?, magnitude * sign))

@@ -125,6 +125,9 @@ fn date_functions_convert_time_zones() {
         django_datetime_extract('hour', '2021-03-14 07:00:00', 'America/New_York', 'UTC') => 3
         django_datetime_extract('hour', '2021-03-14 07:00:00+02:00', NULL, NULL) => 7
         django_datetime_cast_time('2021-01-01 00:00:00.5', 'UTC-05:17', 'UTC') => '18:43:00.500000'
+        django_datetime_cast_time('2021-01-01 12:00:00', '-0330', 'UTC') => '08:30:00'
+        django_datetime_cast_time('2021-01-01 12:00:00', '+0530', 'UTC') => '17:30:00'
+        django_datetime_cast_time('2021-01-01 12:00:00', '+0545', 'UTC') => '17:45:00'
         django_datetime_cast_date('2021-01-01 03:00:00', 'UTC', 'Asia/Ust-Nera') => '2020-12-31'
         django_datetime_trunc('week', '2021-01-03 12:00:00', 'UTC', 'UTC') => '2020-12-28 00:00:00'
         django_date_trunc('quarter', '2021-06-30 23:00:00', 'Asia/Tokyo', 'UTC') => '2021-07-01'
