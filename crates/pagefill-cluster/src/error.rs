@@ -180,6 +180,9 @@ pub enum StartError {
     Storage(#[from] StorageError),
 }
 
+/// Follows the cause in the message of an unknown outcome. A router removes it for a query, which applies nothing.
+pub(crate) const UNKNOWN_OUTCOME_CLAUSE: &str = ", and it may or may not have been applied";
+
 /// Returns the error of a request whose handler or SQL has panicked.
 pub(crate) fn report_panic() -> RequestError {
     ErrorKind::OutcomeUnknown.with_message("the server failed while it ran the request")

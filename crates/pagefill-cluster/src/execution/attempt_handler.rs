@@ -11,7 +11,7 @@ use pagefill_storage::IdempotencyLookup;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    error::{ErrorCause, ErrorKind, RequestError},
+    error::{ErrorCause, ErrorKind, RequestError, UNKNOWN_OUTCOME_CLAUSE},
     execution::{
         Executor,
         idempotency::AttemptGuard,
@@ -41,7 +41,7 @@ impl Executor {
             return Ok(None);
         };
         let report_unknown =
-            |cause| GateError::Failed(ErrorKind::OutcomeUnknown.with_message(cause));
+            |cause: &str| GateError::Failed(ErrorKind::OutcomeUnknown.with_message(cause));
         if let Some(previous) = &guard.previous {
             let wait = timeout(
                 2 * DURABILITY_TIMEOUT,
@@ -73,9 +73,9 @@ impl Executor {
             IdempotencyLookup::Applied(None) => {
                 Err(GateError::Failed(ErrorCause::ResponseLost.into()))
             }
-            IdempotencyLookup::Unknown => Err(report_unknown(
-                "the write's server failed, and it may or may not have been applied",
-            )),
+            IdempotencyLookup::Unknown => Err(report_unknown(&format!(
+                "the request's server failed{UNKNOWN_OUTCOME_CLAUSE}"
+            ))),
         }
     }
 

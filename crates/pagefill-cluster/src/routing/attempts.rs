@@ -15,7 +15,7 @@ use pagefill_format::{Epoch, NodeIdentity, TenantName};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    error::{ErrorCause, ErrorKind, RequestError},
+    error::{ErrorCause, ErrorKind, RequestError, UNKNOWN_OUTCOME_CLAUSE},
     message::{
         Attempt, Pipeline, Reply, Request, Retry, TenantRequest, idempotency::IdempotencyKey,
         route::Route,
@@ -221,7 +221,7 @@ impl Router {
         };
         match retry {
             Some(_) => Err(ErrorKind::OutcomeUnknown.with_message(format!(
-                "the request's server failed, and it may or may not have been applied: {error}"
+                "the request's server failed{UNKNOWN_OUTCOME_CLAUSE}: {error}"
             ))),
             None => Err(error),
         }

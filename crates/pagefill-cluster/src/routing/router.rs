@@ -8,7 +8,7 @@ use pagefill_sql::Intent;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    error::{ErrorKind, RequestError},
+    error::{ErrorKind, RequestError, UNKNOWN_OUTCOME_CLAUSE},
     message::{
         Pipeline, Reply, TenantRequest,
         deadline::{report_missed_deadline, run_until_deadline},
@@ -203,7 +203,10 @@ impl Router {
         {
             let is_query = intent == Intent::ReadOnly && !parsed.may_commit().await;
             match is_query {
-                true => error.kind = ErrorKind::Unavailable,
+                true => {
+                    error.kind = ErrorKind::Unavailable;
+                    error.message = error.message.replace(UNKNOWN_OUTCOME_CLAUSE, "");
+                }
                 // No read settles the write before its deadline, so the client's next copy need not wait.
                 false if has_key_deadline => {}
                 false => grantor.wait_for_expiry().await,
