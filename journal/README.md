@@ -114,6 +114,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Refusing the drivers that lose data](refused-drivers.md)
 - [Errors that lied, and clients that lose state](errors-and-clients.md)
 - [The SQL sandbox and the Hrana edge](sql-sandbox.md)
+- [Differences from a file that are no bugs](counter-differences.md)
 - [Reusing a connection after a fault](connection-reuse.md)
 - [SQL functions that frameworks expect](sql-functions.md)
 - [ALTER COLUMN, Django and the dump](schema-tools.md)

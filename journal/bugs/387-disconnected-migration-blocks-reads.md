@@ -13,4 +13,5 @@
 - **Test:** `abandoned_script_that_waits_for_the_store_keeps_only_its_earlier_commit`.
 - **Cost:** requests wait 1 s after a disconnect, and up to 7 s for a silent router. A shorter wait failed the case of bug 237.
   A router that freezes for that long ends the
-  scripts that it has forwarded. Requests still wait for the upload of what a script has committed.
+  scripts that it has forwarded. Requests still wait for the upload of what a script has committed
+  ([bug 551](551-abandoned-upload-blocks-reads.md)).

@@ -8,3 +8,15 @@
 - **Fix:** the dump copies the shadow tables of such a table.
 - **Test:** `dump_keeps_a_leading_byte_order_mark_in_a_full_text_table`.
 - **Cost:** one more scan of each full-text table of a UTF-16 database.
+
+## Three loads that matched one more row
+
+These are no fault of the dump. SQLite 3.40.1 wrote the three sources. In each, `integrity-check` of the bundled SQLite finds that the
+index disagrees with the content, and a `rebuild` of the source adds the row that the loaded table matched.
+
+| Sources | Table | Cause | `integrity-check` of 3.40.1 |
+|---|---|---|---|
+| One | FTS4 | 3.40.1 indexed a text with its leading U+FEFF, and stored it without | Fails too |
+| Two | FTS5 with `trigram` | The tokenizer of 3.40.1 stops at a NUL, and that of the bundled version does not. No byte order mark is involved, and a load in the shell of 3.40.1 equals the source | Passes |
+
+The search imported them with `--accept-unverified-fts`, which skips the comparison of an index with its content.
