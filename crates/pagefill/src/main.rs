@@ -11,6 +11,7 @@ mod destination;
 mod dev;
 mod durability;
 mod import;
+mod line_ends;
 mod listen;
 mod local_cluster;
 mod log_queue;
@@ -95,7 +96,7 @@ enum Command {
     RestoreInPlace(undo::RestoreInPlaceArgs),
     /// Show or set where a tenant's commits must be before they are acknowledged
     Durability(durability::DurabilityArgs),
-    /// Open a replicated tenant whose three disks are lost, from the bucket
+    /// Open a replicated tenant that has lost two or three of its logs, from what remains
     AcceptDataLoss(durability::AcceptDataLossArgs),
     /// Show or set a tenant's quotas of size and CPU
     Quota(usage::QuotaArgs),

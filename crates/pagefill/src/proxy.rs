@@ -32,7 +32,7 @@ pub struct ProxyArgs {
     #[arg(long, env = "PAGEFILL_URL", required = true, value_delimiter = ',')]
     url: Vec<String>,
 
-    /// Time limit of one request, including its attempts on other servers
+    /// Time limit of one request, including its attempts on other servers; pagefill's drivers set their own
     #[arg(
         long,
         env = "PAGEFILL_TIMEOUT",

@@ -128,7 +128,8 @@ impl RevokeArgs {
 
 #[derive(Args)]
 #[command(mut_arg("key_file", |arg| arg.required_unless_present("url")
-    .help("Cluster key from `pagefill keygen`; without it, the server at --url issues the token")))]
+    .help("Cluster key from `pagefill keygen`; without it, the server at --url issues the token")),
+    mut_arg("url", |arg| arg.hide_default_value(true)))]
 pub struct TokenArgs {
     /// Tenant on which the token may run SQL
     #[arg(required_unless_present = "admin")]

@@ -7,6 +7,7 @@ use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
 use pagefill_hrana::pragma::PragmaKind;
 
 use super::undo_section::find_undo_section;
+use crate::line_ends::check_line_ends;
 
 pub struct Migration {
     pub version: i64,
@@ -84,6 +85,7 @@ fn parse_migration(
         .filter(|text| !text.contains('\0'))
         .context("the file is not UTF-8 text")?;
     let text = text.trim_start_matches('\u{feff}');
+    check_line_ends(text)?;
 
     let get_offset = |part: &str| part.as_ptr().addr() - text.as_ptr().addr();
     let (mut offset, mut end, mut line_number, mut gaps) = (0, 0, 1, Vec::new());
@@ -218,6 +220,17 @@ mod tests {
             Vec::from_iter(statements.map(|item| (item.sql.as_str(), item.line_number))),
             [("SELECT\r\n1", 4), ("SELECT 2", 6)]
         );
+    }
+
+    #[test]
+    fn comment_in_a_file_with_only_carriage_returns_is_refused() {
+        for text in ["-- a\rSELECT 1;\r", "SELECT 1; -- a\rSELECT 2"] {
+            let error = parse_text(text).err().expect(text);
+            assert!(error.to_string().contains("CR alone"), "{error}");
+        }
+        for text in ["SELECT 1;\rSELECT 2; -- a\r", "SELECT '--\r1';\nSELECT 2"] {
+            assert_eq!(parse_text(text).unwrap().statements.len(), 2, "{text}");
+        }
     }
 
     #[test]

@@ -1,0 +1,8 @@
+# Bug 547: `migrate` and `shell` skipped the statements of a file whose lines end with CR alone
+
+- **Status:** fixed.
+- **Found by:** a model-run check of input variants.
+- **Symptom:** both succeeded, and ran nothing after the first `--`.
+- **Cause:** only LF ends a comment in SQLite.
+- **Fix:** both refuse a file without LF in which a CR and more text follow a `--`. Converting it would change its string literals.
+- **Tests:** `comment_in_a_file_with_only_carriage_returns_is_refused`, `script_whose_comment_ends_with_a_carriage_return_is_refused`.
