@@ -139,3 +139,6 @@ What to try next:
 2. Pace standby loads by the machine's idle CPU, since over a third of the work is outside the server's process.
 3. Place standbys by request rate, so that no server inherits several of the busiest tenants.
 4. Split the 110 ms between a takeover's decision and its PUT at 600 servers.
+
+## The run on the final code
+The question: do the later changes of admission, takeovers and lost clients, which one machine cannot load as 600 servers do, change the first answers and the zone's timeouts, and is every written row still read back? It repeats the command of the runs with timelines.

@@ -127,7 +127,7 @@ impl<'a> VirtualTable<'a> {
         Ok((!needs_copy).then_some(table))
     }
 
-    /// An insertion into a full-text table would take such a stored prefix for the text's byte order, and drop it.
+    /// SQLite 3.40.1 takes such a prefix of a text for its byte order, and drops it, when a full-text table stores it.
     fn has_byte_order_mark(&self, connection: &Connection) -> rusqlite::Result<bool> {
         let has_texts = self.rowid_name.is_some() && !self.declaration.is_index_only();
         if !has_texts || self.encoding == TextEncoding::Utf8 {

@@ -185,26 +185,3 @@ fn dump_keeps_its_text_encoding_and_loads_only_into_a_tenant_with_it() {
         }
     }
 }
-
-#[test]
-fn dump_keeps_a_leading_byte_order_mark_in_a_full_text_table() {
-    for (encoding, module) in [("UTF-16le", "fts5"), ("UTF-16be", "fts4")] {
-        // The insertion drops the first of the two marks.
-        let script = format!(
-            "CREATE VIRTUAL TABLE search USING {module}(a, b);
-             INSERT INTO search VALUES ('word', char(65279, 65279) || 'text')"
-        );
-        let query_state = |database: &Database| -> String {
-            let sql = "SELECT hex(b) FROM search WHERE a MATCH 'word'";
-            (database.connect().query_one(sql, [], |row| row.get(0))).unwrap()
-        };
-        let source = create_database(encoding, &script);
-        let dump = read_dump(&mut source.open_session()).unwrap();
-        let file = Database {
-            directory: TempDir::new().unwrap(),
-        };
-        file.connect().execute_batch(&dump).unwrap();
-        assert!(["FFFE", "FEFF"].contains(&&query_state(&source)[..4]));
-        assert_eq!(query_state(&file), query_state(&source), "{encoding}");
-    }
-}

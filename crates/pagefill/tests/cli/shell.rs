@@ -27,7 +27,7 @@ async fn script_whose_comment_ends_with_a_carriage_return_is_refused() {
     expect_failure(pipe_script(&service, TENANT, script), "CR alone").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn script_prints_rows_and_its_dump_loads_in_another_tenant() {
     let service = Service::start(1, &[]).await;
     let script = "\u{feff}CREATE TRIGGER copy AFTER INSERT ON t WHEN new.id = 1 BEGIN\r\n\
