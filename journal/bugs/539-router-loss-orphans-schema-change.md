@@ -7,3 +7,5 @@
 - **Fix:** an uncommitted run also [stops](../lost-clients.md) once its lease has been invalid for 5 s, unless a repetition protects it.
 - **Cost:** a router that is paused for about 7 s loses the uncommitted statements that it has forwarded, with their transactions. Nothing of them is applied.
 - **Tests:** `run_without_a_router_stops_unless_it_has_committed_or_a_repetition_waits`, `tests/cases/replication/router_loss_orphans_schema_change.py`.
+
+The limit of 5 s also ends a long query on a stream with state, which holds no write lock: after a router's pause of 8 to 10 s, a model-run check of the fix got `STREAM_EXPIRED`.

@@ -10,3 +10,5 @@
   nothing applied, and its proof is stored. The owner still has every commit, so `snapshot` repairs the backup, and the deletion
   then succeeds. If `finish_deletion` finds an active tenant, the same check runs again, and a gap gives `OUTCOME_UNKNOWN`.
 - **Cost:** a deletion reads the manifest and the log's tail once more while it holds the write lock.
+- **A damaged record** did the same harm, as a model-run check of the fix showed with `deletion_discards_copy_of_damaged_record.py`.
+  It now fails the deletion too. With 0.8 s added to each store request, that check timed a deletion at 10.5 s, against 8.7.

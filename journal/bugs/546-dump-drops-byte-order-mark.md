@@ -20,3 +20,4 @@ index disagrees with the content, and a `rebuild` of the source adds the row tha
 | Two | FTS5 with `trigram` | The tokenizer of 3.40.1 stops at a NUL, and that of the bundled version does not. No byte order mark is involved, and a load in the shell of 3.40.1 equals the source | Passes |
 
 The search imported them with `--accept-unverified-fts`, which skips the comparison of an index with its content.
+- **R-Trees** bind their auxiliary columns too, as a model-run check of the fix showed with `dump_drops_byte_order_mark_in_rtree.py`. They get the same test.

@@ -166,6 +166,7 @@ impl Router {
             .deadline
             .map(|deadline| deadline + OWNER_REPLY_TIMEOUT);
         let has_key_deadline = key.is_some_and(|key| key.deadline_ms.is_some());
+        let mut is_exiting = false;
         let send = async {
             let wait_for_exit = async {
                 sleep(EXIT_GRACE_PERIOD).await;
@@ -175,9 +176,10 @@ impl Router {
                 biased;
                 result = self.send_pipeline(tenant, sql, &grantor, pipeline, key) => result,
                 () = wait_for_exit, if key.is_some() => {
-                    // A run cannot commit without its router. But the repetition of a statement in an
-                    // open transaction, whose key has no deadline, gets that run's response and stream.
-                    if !has_key_deadline {
+                    // A run cannot commit without its router. But the repetition of a statement on
+                    // a stream with state, or with no deadline, gets that run's response and stream.
+                    is_exiting = true;
+                    if !has_key_deadline || baton.stream.is_some() {
                         grantor.detach_attempts();
                     }
                     let message = "the server that forwards the request is shutting down; repeat it under its key";
@@ -203,6 +205,8 @@ impl Router {
         {
             let is_query = intent == Intent::ReadOnly && !parsed.may_commit().await;
             match is_query {
+                // After `UNAVAILABLE`, a driver takes a new key, and cannot get the running query's stream.
+                true if is_exiting && baton.stream.is_some() => {}
                 true => {
                     error.kind = ErrorKind::Unavailable;
                     error.message = error.message.replace(UNKNOWN_OUTCOME_CLAUSE, "");

@@ -55,7 +55,12 @@ pub fn has_name_in_join(sql: &str, name: &str) -> bool {
         let Some(join) = find_join(scope) else {
             return false;
         };
-        scope.windows(2).any(|pair| {
+        // A common table precedes the query in which its names are resolved.
+        let statement_start = (tokens[..index].iter()).rposition(|token| token.text == ";");
+        let start = (statement_start.unwrap_or(0)..index)
+            .find(|earlier| is_any_keyword(tokens[*earlier].text, &["WITH"]));
+        let searched = &tokens[start.unwrap_or(index)..index + scope.len()];
+        searched.windows(2).any(|pair| {
             let (previous, token) = (pair[0].text, pair[1].text);
             let is_qualified = previous == ".";
             unquote_name(token).eq_ignore_ascii_case(name)

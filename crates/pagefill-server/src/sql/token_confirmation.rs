@@ -10,14 +10,14 @@ use pagefill_client::relay::Sender;
 use pagefill_cluster::Grant;
 use pagefill_format::TenantName;
 use pagefill_hrana::{PipelineRequest, StreamRequest};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{BufferedBackend, Upstream};
 use crate::buffer_budget::{MAX_UNCOUNTED_BYTES, Reservation};
 use crate::{ApiError, ErrorKind};
 
 /// Exceeds the time for which a server routes a request, so that a probe outlasts any failover.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// For a client that continues without a verdict.
 const RECONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -43,8 +43,8 @@ impl BufferedBackend {
     }
 
     /// Fails if the tenant refuses `token`, whose grant in this process is `grant`. Without a verdict
-    /// it fails with `OVERLOADED`, unless `has_accepted_request` says that the tenant has served
-    /// this connection, whose transaction may continue in an overload.
+    /// it fails with `OVERLOADED` or `UNAVAILABLE`, unless `has_accepted_request` says that the tenant
+    /// has served this connection, whose transaction may continue in an overload.
     pub async fn confirm_token(
         &self,
         tenant: &TenantName,
@@ -73,17 +73,21 @@ impl BufferedBackend {
             true => RECONFIRMATION_TIMEOUT,
             false => CONFIRMATION_TIMEOUT,
         };
-        let cause = match timeout(duration, backend.send_token_probe(tenant, grant)).await {
+        // A driver tries another server only after `UNAVAILABLE`.
+        let (kind, cause) = match timeout(duration, backend.send_token_probe(tenant, grant)).await {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(error)) if refusals.contains(&error.status) => return Err(error),
             _ if has_accepted_request => return Ok(()),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no answer in {duration:?}"),
+            Ok(Err(error)) if error.status == StatusCode::TOO_MANY_REQUESTS => {
+                (ErrorKind::Overloaded, error.to_string())
+            }
+            Ok(Err(error)) => (ErrorKind::Unavailable, error.to_string()),
+            Err(_) => (ErrorKind::Unavailable, format!("no answer in {duration:?}")),
         };
         let message = format!(
             "a large request is refused until tenant {tenant} has confirmed its token: {cause}"
         );
-        Err(ErrorKind::Overloaded.with_message(message).into())
+        Err(kind.with_message(message).into())
     }
 }
 
@@ -104,12 +108,15 @@ impl<'a> BodyBudget<'a> {
         tenant: &'a TenantName,
         token: Option<&'a str>,
         grant: Grant,
+        deadline: &Result<Option<Instant>, ApiError>,
     ) -> Self {
+        // An invalid deadline is reported after the body.
+        let deadline = *deadline.as_ref().unwrap_or(&None);
         Self {
             backend,
             tenant,
             token,
-            grant,
+            grant: Grant { deadline, ..grant },
             is_confirmed: !backend.may_refuse_grant(grant),
             reserved_bytes: 0,
             reservations: Vec::new(),

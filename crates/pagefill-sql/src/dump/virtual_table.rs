@@ -127,9 +127,10 @@ impl<'a> VirtualTable<'a> {
         Ok((!needs_copy).then_some(table))
     }
 
-    /// SQLite 3.40.1 takes such a prefix of a text for its byte order, and drops it, when a full-text table stores it.
+    /// SQLite 3.40.1 takes such a prefix of a text for its byte order, and drops it, when a virtual table stores it.
     fn has_byte_order_mark(&self, connection: &Connection) -> rusqlite::Result<bool> {
-        let has_texts = self.rowid_name.is_some() && !self.declaration.is_index_only();
+        let has_texts =
+            self.declaration.module != Module::Stateless && !self.declaration.is_index_only();
         if !has_texts || self.encoding == TextEncoding::Utf8 {
             return Ok(false);
         }

@@ -38,14 +38,17 @@ impl LogHead {
 }
 
 impl Log {
-    /// Returns the `LogGap` that keeps a new reader of `bucket` from reaching `end`, and stores its
-    /// proof. Any other failure of the reads gives `None`.
+    /// Returns the lost or corrupt record's error that keeps a new reader of `bucket` from reaching
+    /// `end`, and stores its proof. Any other failure of the reads gives `None`.
     pub async fn find_gap(bucket: &TenantBucket, end: Option<KnownEnd>) -> Option<StorageError> {
         let end = end?;
         let log = Self::open(bucket.clone(), Priority::Commit).await.ok()?;
         log.record_known_end(end);
         let error = log.read_to_end(Priority::Commit).await.err()?;
-        if !matches!(error, StorageError::LogGap { .. }) {
+        if !matches!(
+            error,
+            StorageError::LogGap { .. } | StorageError::Corrupt { .. }
+        ) {
             return None;
         }
         if let Err(error) = log.store_proof().await {

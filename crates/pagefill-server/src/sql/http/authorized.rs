@@ -63,7 +63,7 @@ impl<T: DeserializeOwned + Send + 'static> Authorized<T> {
         }
         let deadline = parse_deadline(&parts.headers);
         let token = get_bearer_token(&parts.headers);
-        let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant);
+        let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant, &deadline);
         let json = read_body(body, MAX_REQUEST_BYTES, Some(&mut budget));
         // A response that precedes the body's end can reset the connection, which a driver may hide.
         let json = json.await?;

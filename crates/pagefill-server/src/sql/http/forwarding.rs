@@ -68,7 +68,7 @@ async fn forward_request(
     let Tenant(tenant) = Tenant::from_request_parts(&mut parts, state).await?;
     let deadline = parse_deadline(&parts.headers);
     let (token, grant) = (get_bearer_token(&parts.headers), Access::ReadWrite.into());
-    let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant);
+    let mut budget = BodyBudget::new(&state.backend, &tenant, token, grant, &deadline);
     let body = read_body(body, MAX_REQUEST_BYTES, Some(&mut budget)).await?;
     let fields = match body.is_empty() {
         true => RequestBody::default(),

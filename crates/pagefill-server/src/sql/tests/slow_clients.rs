@@ -204,18 +204,27 @@ async fn token_without_a_verdict_reserves_none_of_its_tenants_buffers() {
     let _unconfirmed = buffers.reserve_unconfirmed(&"acme".parse().unwrap(), 1 << 20);
     let request = json!({"type": "store_sql", "sql_id": 1, "sql": sql});
     let message = json!({"type": "request", "request_id": 1, "request": request});
-    for kind in [ErrorKind::Unavailable, ErrorKind::Overloaded] {
+    // A WebSocket repeats a probe that was refused for an overload, and the second succeeds.
+    for (kind, status, response_type, code) in [
+        (
+            ErrorKind::Unavailable,
+            503,
+            "hello_error",
+            Some("UNAVAILABLE"),
+        ),
+        (ErrorKind::Overloaded, 429, "response_ok", None),
+    ] {
         let fail_probe = || *server.backend.next_error.lock() = Some(kind);
         // This body is not JSON, so it would get HTTP 400 if it were read.
         fail_probe();
         let response = server.call_router("/t/acme/v3/pipeline", &token, sql.clone().into());
-        assert_eq!(response.await.status(), 429);
+        assert_eq!(response.await.status(), status);
 
         let (mut client, _) = server.connect(Some(&token)).await;
         fail_probe();
         let response = client.exchange_message(message.clone()).await;
-        assert_eq!(response["type"], "hello_error");
-        assert_eq!(response["error"]["code"], "OVERLOADED");
+        assert_eq!(response["type"], response_type);
+        assert_eq!(response["error"]["code"].as_str(), code);
 
         let (mut client, _) = server.connect(Some(&token)).await;
         client.open_stream(1).await;

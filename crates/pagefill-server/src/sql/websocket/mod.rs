@@ -16,7 +16,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use futures::stream::SplitStream;
 use futures::{SinkExt, StreamExt};
@@ -39,6 +39,7 @@ use self::flow::FlowControl;
 use self::output::{Outgoing, Responder, SEND_TIMEOUT, write_message, write_messages};
 use self::router::{Request, Route, Router};
 use self::stream::{Job, Operation};
+use super::token_confirmation::CONFIRMATION_TIMEOUT;
 use crate::client_socket::ReadLimit;
 use crate::listener::ConnectionUsage;
 use crate::sql::MAX_REQUEST_BYTES;
@@ -50,6 +51,7 @@ use crate::{ApiError, AppState};
 /// The limit on the bytes that are read before the tenant has confirmed the token of `hello`.
 const MAX_UNCONFIRMED_BYTES: usize = 128 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(250);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_PING: &str = "drain";
 /// The limit of RFC 6455.
@@ -328,9 +330,19 @@ impl Connection {
             let SocketState { state, tenant, .. } = &*self.socket;
             let token = self.socket.token.lock().clone();
             let has_accepted_request = self.socket.has_accepted_request.load(Relaxed);
-            (state.backend)
-                .confirm_token(tenant, token.as_deref(), grant, has_accepted_request)
-                .await?;
+            let (backend, started_at) = (&state.backend, Instant::now());
+            while let Err(error) =
+                (backend.confirm_token(tenant, token.as_deref(), grant, has_accepted_request)).await
+            {
+                // Clients take a second hello response for a protocol error, so an overload is waited for.
+                if error.status != StatusCode::TOO_MANY_REQUESTS
+                    || started_at.elapsed() >= CONFIRMATION_TIMEOUT
+                    || state.shutdown.is_cancelled()
+                {
+                    return Err(error);
+                }
+                sleep(CONFIRMATION_RETRY_DELAY).await;
+            }
             self.is_confirmed = true;
             self.read_limit.remove();
         }
