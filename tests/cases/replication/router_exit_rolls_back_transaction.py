@@ -25,13 +25,13 @@ CASES = [
     Case(bug=531, flags="--pragma"),
 ]
 SHUTDOWN_TIMEOUT_SECONDS = 10
-# Over a minute at the tenant's CPU quota, which ends once the router has exited.
-SLOW_STATEMENT = f"{generate_series(16_000_000)} INSERT INTO t(value) SELECT count(*) FROM series"
+# About 22 s at the tenant's CPU quota.
+SLOW_STATEMENT = f"{generate_series(6_000_000)} INSERT INTO t(value) SELECT count(*) FROM series"
 
 
 def check_transaction(cluster: Cluster, is_control: bool) -> str:
     owner, _, router = start_group(cluster, "--worker-threads", 2, "--shutdown-timeout", f"{SHUTDOWN_TIMEOUT_SECONDS}s")
-    cluster.run_cli("quota", "app", "--cpu", "0.04", "--url", owner.url)
+    cluster.call_admin("PATCH", "tenants/app", {"cpu_quota": 0.04, "statement_timeout": "5m"}, via=owner)
     relay, slow_requests = HttpRelay(f"{router.host}:8080"), []
 
     def record_request(request):
@@ -58,7 +58,6 @@ def check_transaction(cluster: Cluster, is_control: bool) -> str:
     relay.target_address = f"{owner.host}:8080"
     router.stop_process(signal.SIGKILL if is_control else signal.SIGTERM)
     stop_seconds = time.monotonic() - slow_requests[0]
-    cluster.call_admin("PATCH", "tenants/app", {"cpu_quota": None}, via=owner)
     results = [driver.read_json(), driver.exchange_line(last)]
     summary = f"{json.dumps(results)}; the router exited with {router.process.returncode} after {stop_seconds:.1f} s"
     if not all(isinstance(result, list) for result in results):
