@@ -78,10 +78,7 @@ impl Connection {
         let Statement(stmt) = Statement::new(sql, parameters);
         let has_parameters = !stmt.args.is_empty() || !stmt.named_args.is_empty();
         match (Control::parse(sql), self.is_in_transaction()) {
-            // Even the end of an empty transaction resets a pending deferral.
-            (Some(Control::DeferredBegin), false)
-                if !has_parameters && !self.has_pending_deferral() =>
-            {
+            (Some(Control::DeferredBegin), false) if !has_parameters => {
                 self.stream.queue_begin(TransactionMode::Deferred)
             }
             (Some(Control::Commit), true) if !has_parameters => self.commit().await?,

@@ -14,7 +14,7 @@ use crate::{Error, Result};
 
 /// SQLite resets it at the end of each transaction. So it is read after every request while it is on,
 /// and kept only outside a transaction, whose replay starts from that state.
-const TRANSIENT_SETTING: &str = "defer_foreign_keys";
+pub(crate) const TRANSIENT_SETTING: &str = "defer_foreign_keys";
 
 pub(crate) type StoredSql = BTreeMap<i32, SqlText>;
 

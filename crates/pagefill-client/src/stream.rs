@@ -10,6 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::codec::RequestResult;
+use crate::connection_state::TRANSIENT_SETTING;
 use crate::effects::{Effects, TransactionFacts};
 use crate::lost_transaction::LostTransaction;
 use crate::request::{Payload, Request};
@@ -31,6 +32,9 @@ pub(crate) struct Stream {
     session: Session,
     /// The BEGIN that goes with the next statement.
     queued_begin: Option<TransactionMode>,
+    /// Whether a transaction that no server has seen has ended, which resets [`TRANSIENT_SETTING`].
+    /// The reset goes with the next request.
+    has_queued_reset: bool,
     /// The baton of a transaction that may still hold the write lock.
     abandoned_baton: Option<String>,
     /// The ROLLBACK of a dropped transaction.
@@ -42,6 +46,7 @@ impl Stream {
         Self {
             session: Session::new(router, None),
             queued_begin: None,
+            has_queued_reset: false,
             abandoned_baton: None,
             background_rollback: None,
         }
@@ -56,6 +61,7 @@ impl Stream {
         Self {
             session,
             queued_begin: self.queued_begin,
+            has_queued_reset: self.has_queued_reset,
             abandoned_baton: None,
             background_rollback: None,
         }
@@ -66,7 +72,8 @@ impl Stream {
     }
 
     pub fn get_setting(&self, name: &str) -> Option<i64> {
-        self.session.get_state().get_setting(name)
+        let is_reset = self.has_queued_reset && name == TRANSIENT_SETTING;
+        (self.session.get_state().get_setting(name)).filter(|_| !is_reset)
     }
 
     pub fn has_created_temporary_object(&self) -> bool {
@@ -110,9 +117,18 @@ impl Stream {
     /// of each request.
     pub async fn send_payload(
         &mut self,
-        payload: Payload,
+        mut payload: Payload,
         effects: &Effects,
     ) -> Result<Vec<Result<RequestResult, WireError>>> {
+        let mut prefix_length = 0;
+        // A cursor only follows a pipeline's response, so it has no queued reset.
+        if self.has_queued_reset
+            && let Payload::Pipeline(requests) = &mut payload
+        {
+            let sql = format!("PRAGMA {TRANSIENT_SETTING} = OFF");
+            requests.insert(0, StreamRequest::Sequence(sql.as_str().into()));
+            prefix_length = 1;
+        }
         let state = self.session.get_state().clone();
         // The statements after a script that leaves a transaction open must not autocommit either.
         let opens_transaction =
@@ -123,8 +139,9 @@ impl Stream {
         if self.session.get_facts().is_none() {
             self.release_abandoned_transaction().await;
         }
-        let reply = self.session.send_request(request, effects).await?;
-        self.abandoned_baton = None;
+        let mut reply = self.session.send_request(request, effects).await?;
+        (self.abandoned_baton, self.has_queued_reset) = (None, false);
+        reply.results.drain(..prefix_length);
         Ok(reply.results)
     }
 
@@ -137,6 +154,8 @@ impl Stream {
 
     /// Ends the transaction on the client. Returns its baton if a ROLLBACK can keep its stream.
     fn take_transaction_baton(&mut self) -> Option<String> {
+        self.has_queued_reset |=
+            self.is_in_transaction() && self.get_setting(TRANSIENT_SETTING) == Some(1);
         self.queued_begin = None;
         let lost_transaction = self.session.lost_transaction.take();
         let baton = self
