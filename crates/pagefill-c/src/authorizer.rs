@@ -1,6 +1,8 @@
 //! Asks the program's authorizer about a statement, by compiling it on an empty local copy of the
 //! tenant's schema. SQLite itself then reports each action, those of views and triggers included.
 
+mod content_tables;
+
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
@@ -29,6 +31,7 @@ const VERSION_SQL: &str = "SELECT (SELECT schema_version FROM pragma_schema_vers
 const FUNCTION_SQL: &str = "PRAGMA function_list";
 /// Each definition, with the stage in which it is created. A virtual table can take its columns from
 /// a table or a view, even one named like its `_content` table, and creates its own shadow tables.
+/// A temporary trigger on a table of the tenant precedes the temporary table that has since hidden that.
 const SCHEMA_SQL: &str = "
     WITH objects AS (
         SELECT 0 AS is_temporary, rowid AS position, * FROM main.sqlite_schema
@@ -39,6 +42,9 @@ const SCHEMA_SQL: &str = "
         FROM temp.sqlite_schema),
     modules AS (SELECT name FROM objects WHERE type = 'table' AND rootpage = 0)
     SELECT sql, is_temporary, CASE
+        WHEN is_temporary AND type = 'trigger' AND NOT EXISTS (SELECT 1 FROM temp.sqlite_schema AS target
+            WHERE target.type IN ('table', 'view') AND target.name = objects.tbl_name COLLATE NOCASE
+                AND target.rowid < objects.position) THEN -1
         WHEN type IN ('index', 'trigger') THEN 4
         WHEN type = 'view' THEN 0
         WHEN rootpage = 0 THEN 1
@@ -82,6 +88,8 @@ pub struct Authorizer {
     temporary_schema: Option<TemporarySchema>,
     /// Whether the callback has returned `SQLITE_IGNORE` for the current statement.
     has_ignored_action: bool,
+    /// The lowercase names of the tables that the current statement reads.
+    read_tables: HashSet<Vec<u8>>,
 }
 
 unsafe extern "C" fn forward_action(
@@ -97,6 +105,10 @@ unsafe extern "C" fn forward_action(
         let authorizer = &mut *authorizer.cast::<Authorizer>();
         let (callback, data) = (authorizer.callback, authorizer.data);
         let mut code = callback(data, action, first_name, second_name, schema, accessor);
+        if action == ffi::SQLITE_READ && !first_name.is_null() {
+            let table = CStr::from_ptr(first_name).to_bytes();
+            authorizer.read_tables.insert(table.to_ascii_lowercase());
+        }
         // SQLite reports the pragma of a table-valued function only when the statement runs.
         if (code, action) == (ffi::SQLITE_OK, ffi::SQLITE_READ)
             && !first_name.is_null()
@@ -219,6 +231,7 @@ impl Authorizer {
             functions: Vec::new(),
             temporary_schema: None,
             has_ignored_action: false,
+            read_tables: HashSet::new(),
         }
     }
 
@@ -377,6 +390,7 @@ impl Authorizer {
         let temporary_schema = self.temporary_schema.as_ref().filter(|_| is_temporary);
         let database = temporary_schema.map_or(self.database, |schema| schema.database);
         self.has_ignored_action = false;
+        self.read_tables.clear();
         // The server checks what such a statement changes.
         let is_from_dump = statement.sql.ends_with(DUMP_COMMENT);
         let options = [
@@ -392,6 +406,7 @@ impl Authorizer {
             let result = prepare_statement(database, &*translate_statement(statement));
             ffi::sqlite3_set_authorizer(database, None, ptr::null_mut());
             ffi::sqlite3_finalize(result?);
+            self.authorize_content_tables(database)?;
         }
         match self.has_ignored_action {
             true => Err(Error::unsupported("SQLITE_IGNORE from an authorizer")),
