@@ -37,6 +37,8 @@ class Connection {
   #transaction;
   /** @type {InstanceType<typeof PagefillError> | undefined} */
   #transactionError;
+  /** Whether a script that can change settings has had an unknown outcome. */
+  hasLostSettings = false;
   /** @type {Promise<unknown>} */
   #lastOperation = Promise.resolve();
   /**
@@ -211,9 +213,14 @@ class Connection {
     this.#script = { sql, settingNames: listSettingNames(sql, isDeferralPending) };
     // Only a request that cannot commit has no fixed deadline in a proxy's transaction.
     const mayCommit = !this.#transaction || !this.#hasSchemaChange || mayEndTransaction(sql);
-    const script = this.#script;
+    const [script, wasSent] = [this.#script, !this.#transactionError];
     try {
       await this.#sendRequest((target) => target.executeMultiple(sql), mayCommit);
+    } catch (error) {
+      const isUnknown = error instanceof PagefillError && error.code === "OUTCOME_UNKNOWN";
+      this.hasLostSettings ||=
+        isUnknown && wasSent && script.settingNames.some((name) => name !== "defer_foreign_keys");
+      throw error;
     } finally {
       this.#script = undefined;
       // These are SQLite's values, so they hold even if the script has ended the transaction and begun another.
@@ -269,6 +276,11 @@ class Connection {
         `the transaction has ended with the error "${description}"; roll it back`,
         this.#transactionError,
       );
+    }
+    if (this.hasLostSettings) {
+      const description =
+        "the connection's pragmas are unknown after a script's OUTCOME_UNKNOWN; acquire another connection";
+      throw new PagefillError("STATE_LOST", description);
     }
     this.#mayCommit = mayCommit;
     try {

@@ -85,6 +85,14 @@ function createDialect(BetterSqliteDialect) {
     }
 
     /**
+     * @param {PoolConnection} connection
+     * @returns {boolean} Whether the pool may reuse `connection`.
+     */
+    validateConnection(connection) {
+      return !connection.hasLostSettings;
+    }
+
+    /**
      * @param {unknown[]} parameters
      * @returns {unknown}
      */

@@ -110,6 +110,9 @@ impl RelayedStream {
         let mut state = session.get_state().clone();
         let mut effects =
             Effects::predict_payload(session.get_facts(), &payload, &mut state.stored_sql);
+        if !effects.closes_stream {
+            session.check_state_in_doubt().await?;
+        }
         // For such a client, the statements that follow an `OR ROLLBACK` commit by themselves.
         effects.may_commit |= sender.is_native && effects.may_write;
         let mut request =

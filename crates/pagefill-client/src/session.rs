@@ -79,6 +79,8 @@ pub(crate) struct Session {
     transaction: Option<OpenTransaction>,
     /// Can be present without `transaction`, if the server has ended that or never reported it.
     pub lost_transaction: Option<LostTransaction>,
+    /// Whether the request that may have committed `transaction` may also have created state.
+    has_state_in_doubt: bool,
     /// The tenant's epoch when the stream got its state or its transaction.
     stream_epoch: Option<u64>,
     may_have_written: bool,
@@ -105,6 +107,7 @@ impl Session {
             needs_restoration: false,
             transaction: None,
             lost_transaction: None,
+            has_state_in_doubt: false,
             stream_epoch: None,
             may_have_written: false,
             has_lost_counters: false,
@@ -159,7 +162,21 @@ impl Session {
         } = self.transaction.take()?;
         state.may_have_temporary_objects = self.state.may_have_temporary_objects;
         (self.state, self.needs_restoration) = (state, true);
+        self.has_state_in_doubt = false;
         Some(baton)
+    }
+
+    /// Fails, and releases the write lock, if a ROLLBACK request would continue without state that a
+    /// commit in doubt has created. A server cannot tell that from the transaction's earlier baton.
+    pub async fn check_state_in_doubt(&self) -> Result<()> {
+        let Some(transaction) = (self.transaction.as_ref()).filter(|_| self.has_state_in_doubt)
+        else {
+            return Ok(());
+        };
+        close_stream(&self.router, &transaction.baton).await;
+        let message = "the transaction may have committed, and the pragmas and temporary objects of its \
+                       last request are lost; open a new stream";
+        Err(Error::new("OUTCOME_UNKNOWN", message))
     }
 
     /// Continues with the baton that the rollback of an abandoned transaction has returned.
@@ -363,8 +380,10 @@ impl Session {
             // Nothing of the request outlasts its stream, so it counts as not applied.
             None => return,
         };
-        self.needs_restoration |= state.forget_settings(&effects.setting_names);
-        self.needs_restoration |= effects.creates_temporary_object;
+        let has_lost_state =
+            state.forget_settings(&effects.setting_names) || effects.creates_temporary_object;
+        self.needs_restoration |= has_lost_state;
+        self.has_state_in_doubt |= has_lost_state && self.transaction.is_some();
         self.has_lost_auto_vacuum |= effects.leaves_auto_vacuum_pending == Some(true);
         self.record_possible_commit(effects, next_state);
     }
