@@ -4,7 +4,7 @@
 mod content_tables;
 
 use std::borrow::Cow;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::hash::{BuildHasher, RandomState};
 use std::ptr;
@@ -88,8 +88,8 @@ pub struct Authorizer {
     temporary_schema: Option<TemporarySchema>,
     /// Whether the callback has returned `SQLITE_IGNORE` for the current statement.
     has_ignored_action: bool,
-    /// The lowercase names of the tables that the current statement reads.
-    read_tables: HashSet<Vec<u8>>,
+    /// The tables that the current statement uses, by lowercase name, and whether it only inserts into each directly.
+    used_tables: HashMap<Vec<u8>, bool>,
 }
 
 unsafe extern "C" fn forward_action(
@@ -105,9 +105,13 @@ unsafe extern "C" fn forward_action(
         let authorizer = &mut *authorizer.cast::<Authorizer>();
         let (callback, data) = (authorizer.callback, authorizer.data);
         let mut code = callback(data, action, first_name, second_name, schema, accessor);
-        if action == ffi::SQLITE_READ && !first_name.is_null() {
-            let table = CStr::from_ptr(first_name).to_bytes();
-            authorizer.read_tables.insert(table.to_ascii_lowercase());
+        if let ffi::SQLITE_READ | ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE =
+            action
+            && !first_name.is_null()
+        {
+            let table = CStr::from_ptr(first_name).to_bytes().to_ascii_lowercase();
+            *authorizer.used_tables.entry(table).or_insert(true) &=
+                action == ffi::SQLITE_INSERT && accessor.is_null();
         }
         // SQLite reports the pragma of a table-valued function only when the statement runs.
         if (code, action) == (ffi::SQLITE_OK, ffi::SQLITE_READ)
@@ -231,7 +235,7 @@ impl Authorizer {
             functions: Vec::new(),
             temporary_schema: None,
             has_ignored_action: false,
-            read_tables: HashSet::new(),
+            used_tables: HashMap::new(),
         }
     }
 
@@ -390,7 +394,7 @@ impl Authorizer {
         let temporary_schema = self.temporary_schema.as_ref().filter(|_| is_temporary);
         let database = temporary_schema.map_or(self.database, |schema| schema.database);
         self.has_ignored_action = false;
-        self.read_tables.clear();
+        self.used_tables.clear();
         // The server checks what such a statement changes.
         let is_from_dump = statement.sql.ends_with(DUMP_COMMENT);
         let options = [
@@ -406,7 +410,7 @@ impl Authorizer {
             let result = prepare_statement(database, &*translate_statement(statement));
             ffi::sqlite3_set_authorizer(database, None, ptr::null_mut());
             ffi::sqlite3_finalize(result?);
-            self.authorize_content_tables(database)?;
+            self.authorize_content_tables(database, statement.sql)?;
         }
         match self.has_ignored_action {
             true => Err(Error::unsupported("SQLITE_IGNORE from an authorizer")),

@@ -39,6 +39,12 @@ CONTENT_STATEMENTS = [
     "SELECT * FROM entries('1')",
     "SELECT * FROM terms",
     "INSERT INTO search(rowid, secret) VALUES (2, 'word')",
+    "INSERT INTO search(search) VALUES ('rebuild')",
+    "INSERT INTO \"Old search\"('old search') VALUES ('rebuild')",
+    "CREATE TEMP TRIGGER refresh INSERT ON log BEGIN INSERT INTO search(search) VALUES ('rebuild'); END",
+    "INSERT INTO log VALUES (2)",
+    "DELETE FROM search",
+    "DROP TABLE words",
 ]
 
 

@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys as ffi;
-use pagefill_hrana::lexer::split_tokens;
+use pagefill_hrana::lexer::{split_tokens, starts_with_keywords, unquote_name};
 
 use super::{Authorizer, Text, forward_action};
 use crate::error::{Error, Result};
@@ -56,13 +56,23 @@ fn may_have_content_option(sql: &str) -> bool {
     (tokens.windows(2)).any(|pair| pair[0].starts_with(['c', 'C']) && pair[1].starts_with('='))
 }
 
+/// An INSERT reads the content only with a command such as `rebuild`, whose column has the name of `table`.
+fn may_be_command(sql: &str, table: &str) -> bool {
+    let mut names =
+        split_tokens(sql).filter(|token| unquote_name(token).eq_ignore_ascii_case(table));
+    names.nth(1).is_some()
+}
+
 impl Authorizer {
-    /// Authorizes the reads by the full-text tables among `read_tables`. `database` must be open.
+    /// Authorizes the reads by the full-text tables that `sql` uses. `database` must be open.
     pub(super) unsafe fn authorize_content_tables(
         &mut self,
         database: *mut ffi::sqlite3,
+        sql: &str,
     ) -> Result<()> {
-        if self.read_tables.is_empty() {
+        // DROP TABLE is also reported as a deletion.
+        let is_drop = starts_with_keywords(sql, &["DROP"]);
+        if is_drop || self.used_tables.is_empty() {
             return Ok(());
         }
         let mut scans = Vec::new();
@@ -70,14 +80,14 @@ impl Authorizer {
         unsafe {
             let statement = prepare_statement(database, VIRTUAL_TABLE_SQL)?;
             while ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
-                let [schema, name, sql] = [0, 1, 2].map(|index| {
+                let [schema, name, definition] = [0, 1, 2].map(|index| {
                     let text = ffi::sqlite3_column_text(statement, index);
                     String::from_utf8_lossy(read_sql(text.cast(), -1))
                 });
-                if self
-                    .read_tables
-                    .contains(name.to_ascii_lowercase().as_bytes())
-                    && may_have_content_option(&sql)
+                let is_direct_insert = self.used_tables.get(name.to_ascii_lowercase().as_bytes());
+                if is_direct_insert
+                    .is_some_and(|is_insert| !is_insert || may_be_command(sql, &name))
+                    && may_have_content_option(&definition)
                 {
                     let name = name.replace('"', "\"\"");
                     scans.push(format!("SELECT * FROM {schema}.\"{name}\""));
