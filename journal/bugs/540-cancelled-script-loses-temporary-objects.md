@@ -9,4 +9,4 @@
 - **Knex:** it kept the pragmas from before a script with an unknown outcome. If that script names a pragma, the connection now fails with `STATE_LOST`, and the pool replaces it.
 - **Open:** a Hrana client that gets an HTTP error has no new baton. If it reuses one that names no stream, it continues without the script's state. Such a baton holds only counters, so different clients can have the same one, and any proxy or server accepts it. A record of the loss would fail those other clients, and would miss a client that changes its proxy. A unique baton for each response would need state for every idle client, and would end with its proxy. A server, and a proxy that has forgotten the stream after 60 s, likewise answer a `ROLLBACK` from the earlier baton alone. So the client must close its stream after `OUTCOME_UNKNOWN`. The expected failure is `proxy_stream_loses_temporary_trigger.py` without a flag.
 - **Cost:** such a connection gets `STATE_LOST` even if the request never arrived.
-- **Tests:** `cancelled_script_reports_the_loss_of_its_state_if_it_may_have_committed`, and in `tests/cases/clients/`: `cancelled_script_loses_temporary_trigger.py`, `proxy_stream_loses_temporary_trigger.py --transaction` and `knex_script_loses_pragma.py`.
+- **Tests:** `cancelled_script_reports_the_loss_of_its_state_if_it_may_have_committed`, and in `tests/cases/clients/`: `cancelled_script_loses_temporary_trigger.py`, `proxy_stream_loses_temporary_trigger.py --transaction` and `unknown_knex_script_loses_pragma.py`.

@@ -1,43 +1,53 @@
-"""After a Knex script that was applied and got `OUTCOME_UNKNOWN`, the connection silently keeps its earlier pragmas.
+"""A pragma in a script of the Knex dialect's `exec()` is silently lost when the script ends, so a later DELETE
+cascades although foreign keys were turned off. `--control` sets the pragma with `raw()`.
 
-The connection turns foreign keys off. A script then inserts a row and turns them on, and its response is lost.
-A read shows the row, and an orphan is accepted. Expected: an error for the orphan. `--control` loses no response.
+With `--rollback`, an error rolls back the script's transaction. With `--transaction`, the script commits the
+connection's transaction before the pragma, and begins another.
 """
+
+import sys
 
 from harness import BugFound, Case, Cluster, run_case
 from support.driver_programs import run_knex
-from support.http_relay import HttpRelay, HttpRequest, HttpResponse
-from support.tenant import start_tenant_server
+from support.proxy import start_tenant_proxy
+from support.tenant import start_group
 
-CASES = [Case(bug=540)]
+CASES = [Case(bug=325), Case(bug=325, flags="--rollback"), Case(bug=325, flags="--transaction")]
+
 PROGRAM = """
-const database = knex({ client: PagefillClient, connection: { url: process.env.URL, timeoutMs: 3000 }, pool: { min: 1, max: 1 } });
-await database.raw("PRAGMA foreign_keys = OFF");
+const database = knex({ client: PagefillClient, connection: { url: process.env.URL }, useNullAsDefault: true });
 const connection = await database.client.acquireConnection();
-const script = await connection.exec("INSERT INTO parents VALUES (1); PRAGMA foreign_keys = ON").then(() => "ok", (error) => error.code);
-const next = await connection.execute("SELECT 1").then(() => "ok", (error) => error.code);
+const script = `
+  PRAGMA foreign_keys = OFF;
+  CREATE TABLE child(parent_id REFERENCES t(id) ON DELETE CASCADE);
+  INSERT INTO t VALUES (1, 'parent');
+  INSERT INTO child VALUES (1);
+`;
+const flags = process.env.FLAGS;
+let code;
+if (flags.includes("--rollback")) {
+  const failure = "BEGIN; INSERT OR ROLLBACK INTO t VALUES (1, 'duplicate'); COMMIT";
+  await require("node:assert").rejects(connection.exec(script + failure), /UNIQUE/);
+} else if (flags.includes("--transaction")) {
+  for (const sql of ["BEGIN", `COMMIT; ${script} BEGIN`, "COMMIT"]) await connection.exec(sql);
+} else {
+  code = await connection.exec(script).then(() => null, (error) => error.code);
+}
 await database.client.releaseConnection(connection);
-const parents = await database("parents").pluck("id").catch((error) => error.code);
-const orphan = await database("children").insert({ id: 2 }).then(() => "ok", (error) => error.code);
-return { script, next, parents, orphan };
+if (code) return code;
+if (process.env.IS_CONTROL) await database.raw("PRAGMA foreign_keys = OFF");
+await database("t").del();
+return (await database("child")).length;
 """
 
 
-def check_orphan(cluster: Cluster, is_control: bool) -> str:
-    tables = "CREATE TABLE parents(id INTEGER PRIMARY KEY)", "CREATE TABLE children(id REFERENCES parents)"
-    relay = HttpRelay(f"{start_tenant_server(cluster, *tables).host}:8080")
-
-    def drop_script_response(request: HttpRequest) -> HttpResponse | None:
-        response = relay.forward_request(request)
-        return response if is_control or b"INSERT INTO parents" not in request.body else None
-
-    relay.handle_request = drop_script_response
-    result = run_knex(cluster, PROGRAM, URL=f"{relay.url}/t/app/")
-    if result["parents"] == [1] and result["orphan"] == "ok":
-        raise BugFound(f"expected an error for the orphan, since the script was applied; got {result}")
-    codes = ("ok", "ok") if is_control else ("OUTCOME_UNKNOWN", "STATE_LOST")
-    assert (result["script"], result["next"], result["parents"]) == (*codes, [1]), result
-    return str(result)
+def check_child(cluster: Cluster, is_control: bool) -> str:
+    start_group(cluster)
+    variables = {"FLAGS": " ".join(sys.argv[1:]), "IS_CONTROL": "1" if is_control else ""}
+    result = run_knex(cluster, PROGRAM, URL=start_tenant_proxy(cluster), **variables)
+    if result == 0:
+        raise BugFound("expected 1 child row, as with better-sqlite3, or an error of the script; got 0 rows")
+    return f"the result is {result}"
 
 
-run_case(check_orphan)
+run_case(check_child)
