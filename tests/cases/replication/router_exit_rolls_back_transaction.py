@@ -16,7 +16,7 @@ from harness import BugFound, Case, Cluster, run_case, wait_until
 from support.driver_programs import start_driver
 from support.http_relay import HttpRelay
 from support.sql import generate_series
-from support.tenant import start_group
+from support.tenant import raise_cpu_quota, start_group
 
 CASES = [
     Case(bug=531),
@@ -25,8 +25,10 @@ CASES = [
     Case(bug=531, flags="--pragma"),
 ]
 SHUTDOWN_TIMEOUT_SECONDS = 10
-# About 22 s at the tenant's CPU quota.
-SLOW_STATEMENT = f"{generate_series(6_000_000)} INSERT INTO t(value) SELECT count(*) FROM series"
+# Exceeds the time for which a statement may run without a client.
+THROTTLE_AFTER_EXIT_SECONDS = 10
+# Over a minute at the tenant's CPU quota, and about 3 s once the case has raised that.
+SLOW_STATEMENT = f"{generate_series(20_000_000)} INSERT INTO t(value) SELECT count(*) FROM series"
 
 
 def check_transaction(cluster: Cluster, is_control: bool) -> str:
@@ -58,6 +60,8 @@ def check_transaction(cluster: Cluster, is_control: bool) -> str:
     relay.target_address = f"{owner.host}:8080"
     router.stop_process(signal.SIGKILL if is_control else signal.SIGTERM)
     stop_seconds = time.monotonic() - slow_requests[0]
+    time.sleep(THROTTLE_AFTER_EXIT_SECONDS)
+    raise_cpu_quota(cluster, owner)
     results = [driver.read_json(), driver.exchange_line(last)]
     summary = f"{json.dumps(results)}; the router exited with {router.process.returncode} after {stop_seconds:.1f} s"
     if not all(isinstance(result, list) for result in results):

@@ -39,3 +39,10 @@ def try_statement(cluster: Cluster, sql: str, **options: Any) -> Any:
         return cluster.execute_sql("app", sql, **options)
     except RequestError as error:
         return error.code
+
+
+def raise_cpu_quota(cluster: Cluster, server: Server) -> None:
+    """Stop throttling the running statements of the tenant `app`."""
+    cluster.call_admin("PATCH", "tenants/app", {"cpu_quota": 4}, via=server)
+    # A new quota takes effect at the tenant's next request.
+    try_statement(cluster, "SELECT 1", via=server)
