@@ -6,11 +6,11 @@ The [changelog](../CHANGELOG.md) has the upgrade steps and the main features. Th
 
 - **Outcomes.** A committed write is never reported as not applied, and an open transaction reads no stale value. After `OUTCOME_UNKNOWN` from a driver, Knex or the proxy, a read settles every write, schema changes and cursors included. A driver behind the proxy keeps its guarantees. A query's `UNAVAILABLE` does not say that it may have been applied.
 - **Transactions.** No part of a lost transaction commits through the proxy, ActiveRecord or Eloquent. A transaction object does not autocommit after a script has ended it. `pagefill.aio`'s `executemany()` and Rust's `execute_batch` are atomic, and `with_for_update()` locks.
-- **SQL and tools.** `shell` runs no commented-out statement. `migrate` runs no undo section, and applies files in order after a restore. Knex keeps a script's pragmas, and honors `readonly`. `ANALYZE` reaches every connection. Full-text and JSON functions stop at the statement timeout. A dump names its text encoding. Writes to temporary tables take no write lock. Django's `__regex` matches as Python does, or fails, and its fixed time zones work. A dump keeps a leading byte order mark.
-- **The C library** returns current column names, honors authorizers, strict strings, and busy and progress handlers, and works in exit handlers. Its `sqlite3_interrupt` stops scripts, its literals need not be UTF-8, and on local files it overwrites deleted values. An authorizer changes no counter or temporary object, and causes no conflict. `sqlite3_reset` and `sqlite3_finalize` of a finished statement clear the error code.
+- **SQL and tools.** `shell` runs no commented-out statement. `migrate` runs no undo section, and applies files in order after a restore. Knex keeps a script's pragmas, and honors `readonly`. `ANALYZE` reaches every connection. Full-text and JSON functions stop at the statement timeout. A dump names its text encoding. Writes to temporary tables take no write lock. Django's `__regex` matches as Python does, or fails, and its fixed time zones work. A dump keeps a leading byte order mark. `shell` and `migrate` refuse a file whose comments end with CR alone.
+- **The C library** returns current column names, honors authorizers, strict strings, and busy and progress handlers, and works in exit handlers. Its `sqlite3_interrupt` stops scripts, its literals need not be UTF-8, and on local files it overwrites deleted values. An authorizer changes no counter or temporary object, and causes no conflict. `sqlite3_reset` and `sqlite3_finalize` of a finished statement clear the error code. An authorizer sees hidden temporary triggers, and a full-text table's read of its content table.
 - **Backups.** Data expires only when the store's and the server's clocks agree. An old copy of a disk, and lost log records of which a reachable server has proof, give an error in place of an older state. `--timestamp` omits no acknowledged row. A drained server holds no commit. A proof of lost records is stored in the bucket. `fork` succeeds with any retention, and a small earlier state of a large tenant can be downloaded. `undelete` restores the CPU quota, the statement timeout and the standby cache. `import` accepts more triggers, views, column names and types. `purge` of a source's last fork deletes the purged source's data. A restore to a time before 1970 gets an error, and so does a deletion behind a lost log record. A repeated `fork` gets `TENANT_EXISTS`, and an upload that is refused early gets its error.
 - **Security.** `revoke` and a deletion end every token that servers accept, and `revoke` works on a deleted tenant. Tokens reach only servers of their cluster, and nothing is revealed or reserved before authorization. Logs, `usage` and a read-only status show no key or value. Purged and expired data of closed tenants is erased, and `purge` also overwrites the write-ahead logs. An admin request stops when its token's key is retired. A revoked token gets neither its tenant's route nor its buffers in an overload or outage.
-- **Drivers and the proxy.** Python does not abort when a program exits during a call. `pagefill.aio` sends heartbeats while the GIL is held, and has `execute_insert()` and `execute_fetchall()`. A transaction is not idle while a large response arrives. A pending `defer_foreign_keys` survives a failover, and `query_many` splits large results. Knex's `timeoutMs` does not cancel a schema change, and with the new proxy ends one that has not arrived. An empty transaction ends a pending `defer_foreign_keys`, and a dropped temporary table causes no `STATE_LOST`.
+- **Drivers and the proxy.** Python does not abort when a program exits during a call. `pagefill.aio` sends heartbeats while the GIL is held, and has `execute_insert()` and `execute_fetchall()`. A transaction is not idle while a large response arrives. A pending `defer_foreign_keys` survives a failover, and `query_many` splits large results. Knex's `timeoutMs` does not cancel a schema change, and with the new proxy ends one that has not arrived. An empty transaction ends a pending `defer_foreign_keys`, and a dropped temporary table causes no `STATE_LOST`. Knex and the proxy report the state that an unknown outcome has lost.
 - **Restarts.** A silent client, a long write or a lost store no longer blocks a drain or a shutdown. Each transaction over HTTP gets its own 5 s. A paused fill stays paused through a handover. WebSocket requests share no response limit. A stopping server that forwards a long migration exits with 0. A schema change whose forwarding server dies releases the write lock after 5 s.
 - **Disks.** A stalled disk keeps no write lock, and blocks no merge or shutdown. Dumps and read transactions outlast a slow store, large truncations and `checkpoint`. A write for which no other waits outlasts a stall of up to 30 s. A killed server raises no false `PagefillCorruptData`.
 - **A failing store.** A `replicated` tenant serves requests with your own `Idempotency-Key` in an outage. A corrupt listing is repeated, a stalled page does not restart one, and a directory marker does not block a server's start.

@@ -1,6 +1,6 @@
-# What the fixes of bugs 387 to 537 cost
+# What the fixes of bugs 387 to 553 cost
 
-The main job did not get slower: [bug 480](bugs/480-standby-loads-delay-requests.md#before-and-after) has three alternating runs of `12fb6cc1` and `a41d19e7`. The fixes from bug 516 on came later, and were not timed. Each bug's entry has its details. Figures below are from dev builds on a loaded machine, and the other costs are counted by reading.
+[The main job's p99](final-figures.md) is worse than that of `0059abb1`. Each bug's entry has its details. Figures below are from dev builds on a loaded machine, and the other costs are counted by reading.
 
 | Bugs | Cost |
 |---|---|
@@ -17,9 +17,14 @@ The main job did not get slower: [bug 480](bugs/480-standby-loads-delay-requests
 | 489 | A prefetch that fetches pages counts toward the statement timeout |
 | 504 | `verify` reads every retained record and layer |
 | 508 | `query_many` takes one more round trip above 128 sets |
+| 358 | A client with a token can try only its seeds until its first success. Without a verdict on the token, a large request is refused |
+| 539 | A router that is paused for about 7 s loses the uncommitted statements that it has forwarded, and long queries on streams with state |
+| 540 | A cancelled script that writes and creates state gives `STATE_LOST`, even if it never arrived |
+| 523, 553 | With an authorizer, one more local compilation and query for each statement |
+| 545 | A deletion reads its log once more: 10.5 s against 8.7 with 0.8 s added to each store request |
 | 397 | A clean build compiles SQLite once more |
 
-The protocol gained the peer message `ReceiptHeartbeat`, the field 127 of ping replies and the header `Pagefill-Final`. The bucket gained empty objects at `followers/`, `cluster/clock-leads/` and `T/deletion-EPOCH`. No stored format has a new version.
+The protocol gained the peer message `ReceiptHeartbeat`, the field 127 of ping replies and the headers `Pagefill-Final` and `Pagefill-Request-Id`. The bucket gained empty objects at `followers/`, `cluster/clock-leads/` and `T/deletion-EPOCH`. No stored format has a new version.
 
 ## Bugs that the fixes caused
-Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The regressions 523, 525, 528 and 538 are open.
+Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The checks of the last fixes found five more regressions: 543, one each of the fixes of 522 and 531, and two of 358's. They are fixed, apart from the rare forms of 523 and 358 in the known issues.

@@ -28,7 +28,7 @@ The chosen change is one constant, and needs no new signal. Bug 366's case passe
 - **Cost:** in bug 362's case on one core, accepted reads took 855 and 718 ms at p99 in the two runs with this change alone, against 448 to 470 in three runs with one request for each 4 ms.
 
 ## Not fixed
-The refused reads of lost tenants are those of the few busiest, at over 100 requests a second, which all miss pages. They exceed the CPU of the server that inherits several of them, and no option helped. Before bug 362's fix they took 1,893 ms at p99, and none was refused. Placing standbys by request rate was not tried.
+The refused reads of lost tenants are those of the few busiest, at over 100 requests a second, which all miss pages. They exceed the CPU of the server that inherits several of them, and no option helped. Before bug 362's fix they took 1,893 ms at p99, and none was refused. Placing standbys by request rate was not tried. With tenants of up to 1 GB, [1.3% failed](../final-figures.md) on `c521a182`.
 
 ## Before and after
 `12fb6cc1` and `a41d19e7` ran alternately in the same setup, with seeds 0, 2 and 3. The later commit also has the fixes of bugs 387 to 515. The output of one run was cut off.
