@@ -16,7 +16,8 @@ from support.cluster import create_replicated_tenant
 CASES = [Case(bug=8)]
 
 ROW_COUNT = 20
-MAX_ATTEMPT_COUNT = 5
+# An attempt takes about 13 s, and succeeds with the probability 2/3.
+MAX_ATTEMPT_COUNT = 20
 
 
 def list_incarnations(server: Server) -> list[str]:
@@ -59,7 +60,7 @@ def run_restarts(cluster: Cluster, is_control: bool) -> str:
     for server in (owner, standby, survivor):
         server.stop_process(wipe_disk=server is not survivor)
 
-    for _ in range(MAX_ATTEMPT_COUNT):
+    for attempt_index in range(MAX_ATTEMPT_COUNT):
         if restart_repeatedly(cluster, survivor, is_control) or is_control:
             break
         survivor.stop_process()
@@ -76,7 +77,7 @@ def run_restarts(cluster: Cluster, is_control: bool) -> str:
     row_count = wait_until(count_rows, "the tenant", 25)
     if row_count != ROW_COUNT:
         raise BugFound(f"expected {ROW_COUNT} rows, got {row_count}")
-    return f"{row_count} rows"
+    return f"{row_count} rows after {attempt_index + 1} attempts"
 
 
 run_case(run_restarts)
