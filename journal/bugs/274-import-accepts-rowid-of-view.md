@@ -45,8 +45,8 @@ It newly refuses `SELECT rowid FROM t JOIN v`. Of 940 random schemas that differ
 The rule first missed a join whose last table ended the statement, as it expected two tokens after the separator. A model-run check of the
 operator's tools found that; the case is `tests/cases/migration/import_misses_join_at_end_of_statement.py`.
 
-It also missed a name in a common table, which precedes the query that resolves it (`import_misses_rowid_in_common_table.py`). A name
-anywhere after the statement's first `WITH` now counts.
+It also missed a name in a common table, which precedes the query that resolves it (`import_misses_rowid_in_common_table.py`). A
+double-quoted name anywhere in a statement with `WITH` now counts. Counting unquoted ones too refused usual views (`import_refuses_rowid_in_common_table.py`).
 
 Those four failed in both modes, which the check took for a view that fails in the source too. It now refuses one whose error has a rowid name, such as
 `SELECT oid FROM u JOIN (u JOIN t)`. Of 900 random views that work in 3.40.1 and fail in a current SQLite, `0059abb1` accepted 259, and this accepts none.

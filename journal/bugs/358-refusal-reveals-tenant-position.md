@@ -25,3 +25,4 @@ A model-run check of it found these. Their cases are in `tests/cases/clients/`.
 | Every failed probe gave `OVERLOADED`, which a driver repeats on the same server, so a large first write never left a cut-off seed | `UNAVAILABLE`, unless the probe got `OVERLOADED` | `large_write_stays_on_cut_off_seed.py` |
 | A tenant over its CPU quota refused the probe, and `@libsql/client` took the second hello response for a protocol error | A WebSocket repeats a refused probe for up to 20 s. After that, or in an outage, the client still reports `HRANA_PROTO_ERROR` | `large_websocket_write_gets_protocol_error.py` |
 | The probe ignored `Pagefill-Timeout-Ms` | It has the request's deadline | `large_request_ignores_timeout_header.py` |
+| During those repeats the server did not notice a disconnect, and ran the client's writes seconds later | It probes the client meanwhile | `disconnected_websocket_write_runs_late.py` |

@@ -4,5 +4,7 @@
 - **Found by:** a model-run check of input variants.
 - **Symptom:** both succeeded, and ran nothing after the first `--`.
 - **Cause:** only LF ends a comment in SQLite.
-- **Fix:** both refuse a file without LF in which a CR and more text follow a `--`. Converting it would change its string literals.
+- **Fix:** both refuse a file without an LF before its end, in which a `--` comment goes on after a CR. Converting it would change its string literals.
 - **Tests:** `comment_in_a_file_with_only_carriage_returns_is_refused`, `script_whose_comment_ends_with_a_carriage_return_is_refused`.
+- **The first fix** missed a file with one final LF, took a `--` in a string for a comment, and refused files that every tenant had applied. A
+  model-run check showed that with `final_line_feed_hides_carriage_returns.py` and `migrate_refuses_applied_file_with_carriage_returns.py`.

@@ -1,14 +1,18 @@
-//! Refuses a SQL file whose line ends SQLite does not recognize.
+//! Finds SQL files whose line ends SQLite does not recognize.
 
-use anyhow::{Result, ensure};
+use pagefill_hrana::lexer::locate_tokens;
 
-/// Fails if `text` has no LF, and a CR follows a `--`. SQLite would take all the rest for that comment.
-pub fn check_line_ends(text: &str) -> Result<()> {
-    let hides_lines =
-        (text.split_once("--")).is_some_and(|(_, rest)| rest.trim_end().contains('\r'));
-    ensure!(
-        text.contains('\n') || !hides_lines,
-        "the lines end with CR alone, which does not end a `--` comment; convert them to LF or CRLF"
-    );
-    Ok(())
+pub const HIDDEN_LINES_MESSAGE: &str =
+    "the lines end with CR alone, which does not end a `--` comment; convert them to LF or CRLF";
+
+/// Returns whether `text` has no LF before its end, and a `--` comment that goes on after a CR.
+pub fn has_hidden_lines(text: &str) -> bool {
+    let text = text.trim_end();
+    if text.contains('\n') {
+        return false;
+    }
+    let end = locate_tokens(text)
+        .last()
+        .map_or(0, |token| token.range.end);
+    (text[end..].split_once("--")).is_some_and(|(_, comment)| comment.contains('\r'))
 }

@@ -92,7 +92,7 @@ impl MigrateArgs {
         check_patterns("--canary", &self.canary, &tenants)?;
         let (mut report, tasks) = self.plan_tasks(&client, tenants, &migrations).await;
         (tasks.iter().flat_map(|(_, pending)| pending))
-            .try_for_each(|migration| migration.check_undo_section())?;
+            .try_for_each(|migration| migration.check_contents())?;
 
         let (mut canaries, mut others): (Vec<_>, Vec<_>) =
             (tasks.into_iter()).partition(|(name, _)| matches_any(&self.canary, name));

@@ -245,7 +245,15 @@ impl<'a> Delivery<'a> {
         let result = match original.key.source {
             _ if failure.excludes_later_commit() => Err(failure),
             KeySource::Client { .. } => {
-                match self.router.settle_key(&original, original.expires_at).await {
+                match self
+                    .router
+                    .settle_key(
+                        &original,
+                        original.expires_at,
+                        Failure::excludes_later_commit,
+                    )
+                    .await
+                {
                     Some(Ok(reply)) => Ok(reply),
                     Some(Err(last)) if last.excludes_commit() => {
                         Err(Failure::not_run(failure.error))

@@ -3,7 +3,7 @@
 //! Before its deadline no read settles a keyed request, so a late copy could commit after the
 //! application has looked for its effect. Only two things exclude that: a definite answer of the
 //! tenant's owner, and the end of the deadline. If the caller has stopped waiting for the request,
-//! every later request of the client to that tenant waits for one of them.
+//! every later request of the client to that tenant waits for one of them, or for its token's refusal.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use super::delivery::Delivery;
 use super::key::Key;
 use crate::codec::{Failure, Reply};
 use crate::request::Request;
-use crate::{Config, Error};
+use crate::{Config, Error, ErrorKind};
 
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -43,15 +43,17 @@ pub(super) struct UnsettledRequest {
 }
 
 impl Router {
-    /// Returns the owner's definite answer, or `None` once `deadline` has passed without one.
+    /// Returns the owner's definite answer or a failure that `is_conclusive` accepts, or `None` once
+    /// `deadline` has passed without either.
     pub(super) async fn settle_key(
         &self,
         request: &RequestInDoubt,
         deadline: Instant,
+        is_conclusive: fn(&Failure) -> bool,
     ) -> Option<Result<Reply, Failure>> {
         let mut settlement = Delivery::create_settlement(self, request, deadline);
         match settlement.send_until_deadline().await {
-            Err(failure) if !failure.excludes_later_commit() => {
+            Err(failure) if !is_conclusive(&failure) => {
                 sleep_until(deadline).await;
                 None
             }
@@ -96,7 +98,7 @@ impl Router {
         Ok(())
     }
 
-    /// Returns whether `unsettled` can no longer commit. It takes until `deadline` at most.
+    /// Returns whether `unsettled` can no longer commit, or its token is refused. It takes until `deadline` at most.
     async fn settle_request(&self, unsettled: &Arc<UnsettledRequest>, deadline: Instant) -> bool {
         let expires_at = unsettled.request.expires_at;
         let deadline = deadline.min(expires_at);
@@ -107,7 +109,13 @@ impl Router {
         let settle = async {
             let mut is_settled = unsettled.is_settled.lock().await;
             if !*is_settled && Instant::now() < deadline {
-                *is_settled = (router.settle_key(&unsettled.request, deadline).await).is_some();
+                // Otherwise anybody could make a proxy's clients wait, by abandoning a write without a valid token.
+                let is_conclusive = |failure: &Failure| {
+                    failure.excludes_later_commit()
+                        || failure.error.kind() == ErrorKind::Unauthorized
+                };
+                let result = router.settle_key(&unsettled.request, deadline, is_conclusive);
+                *is_settled = result.await.is_some();
             }
             *is_settled
         };

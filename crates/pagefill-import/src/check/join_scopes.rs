@@ -55,12 +55,18 @@ pub fn has_name_in_join(sql: &str, name: &str) -> bool {
         let Some(join) = find_join(scope) else {
             return false;
         };
-        // A common table precedes the query in which its names are resolved.
-        let statement_start = (tokens[..index].iter()).rposition(|token| token.text == ";");
-        let start = (statement_start.unwrap_or(0)..index)
-            .find(|earlier| is_any_keyword(tokens[*earlier].text, &["WITH"]));
-        let searched = &tokens[start.unwrap_or(index)..index + scope.len()];
-        searched.windows(2).any(|pair| {
+        // A common table's name can resolve in this query, from anywhere in the statement. Only a
+        // double-quoted one is valid both with and without a rowid.
+        let is_in_statement = |token: &&Token| token.text != ";";
+        let earlier = tokens[..index].iter().rev().take_while(is_in_statement);
+        let start = index - earlier.count();
+        let statement =
+            &tokens[start..][..tokens[start..].iter().take_while(is_in_statement).count()];
+        let has_common_table =
+            (statement.iter()).any(|token| is_any_keyword(token.text, &["WITH"]));
+        let quoted_pairs =
+            (statement.windows(2)).filter(|pair| has_common_table && pair[1].text.starts_with('"'));
+        scope.windows(2).chain(quoted_pairs).any(|pair| {
             let (previous, token) = (pair[0].text, pair[1].text);
             let is_qualified = previous == ".";
             unquote_name(token).eq_ignore_ascii_case(name)

@@ -7,7 +7,7 @@ use pagefill_hrana::lexer::{ParsedStatement, StatementKind, parse_statements};
 use pagefill_hrana::pragma::PragmaKind;
 
 use super::undo_section::find_undo_section;
-use crate::line_ends::check_line_ends;
+use crate::line_ends::{HIDDEN_LINES_MESSAGE, has_hidden_lines};
 
 pub struct Migration {
     pub version: i64,
@@ -18,12 +18,17 @@ pub struct Migration {
     pub statements: Vec<Statement>,
     /// The line number of the heading of an undo section.
     undo_line_number: Option<usize>,
+    has_hidden_lines: bool,
 }
 
 impl Migration {
     /// Call this only if a tenant lacks the file, because an applied file cannot be edited.
-    pub fn check_undo_section(&self) -> Result<()> {
+    pub fn check_contents(&self) -> Result<()> {
         let file_name = &self.file_name;
+        ensure!(
+            !self.has_hidden_lines,
+            "{file_name}: {HIDDEN_LINES_MESSAGE}"
+        );
         if let Some(line_number) = self.undo_line_number {
             bail!(
                 "{file_name}: line {line_number} starts a section that undoes the migration, which would \
@@ -85,7 +90,6 @@ fn parse_migration(
         .filter(|text| !text.contains('\0'))
         .context("the file is not UTF-8 text")?;
     let text = text.trim_start_matches('\u{feff}');
-    check_line_ends(text)?;
 
     let get_offset = |part: &str| part.as_ptr().addr() - text.as_ptr().addr();
     let (mut offset, mut end, mut line_number, mut gaps) = (0, 0, 1, Vec::new());
@@ -114,6 +118,7 @@ fn parse_migration(
         leading_statements: copy_statements(&leading_statements),
         statements: copy_statements(&statements),
         undo_line_number,
+        has_hidden_lines: has_hidden_lines(text),
     })
 }
 
@@ -205,7 +210,7 @@ mod tests {
 
     fn parse_text(text: &str) -> Result<Migration> {
         let migration = parse_migration("V012__name.sql".to_owned(), text.into(), true)?;
-        migration.check_undo_section().map(|()| migration)
+        migration.check_contents().map(|()| migration)
     }
 
     #[test]
@@ -251,7 +256,7 @@ mod tests {
             let text = format!("SELECT 1;\n{comment}\nDROP TABLE t");
             assert!(parse_text(&text).is_err(), "{comment}");
             let migration = parse_migration("1.sql".to_owned(), text.into(), false).unwrap();
-            migration.check_undo_section().unwrap();
+            migration.check_contents().unwrap();
         }
         for text in [
             "INSERT INTO menu VALUES ('Edit\n-- Undo\n'); SELECT 1",

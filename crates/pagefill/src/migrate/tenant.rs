@@ -105,7 +105,7 @@ async fn run_statements(
     migration: &Migration,
     migrations: &[Migration],
 ) -> Result<()> {
-    migration.check_undo_section()?;
+    migration.check_contents()?;
     let name = &migration.file_name;
     for statement in &migration.leading_statements {
         (connection.execute(&statement.sql, ()).await)

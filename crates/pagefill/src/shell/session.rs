@@ -12,7 +12,7 @@ use pagefill_hrana::lexer::{parse_statements, unquote_name};
 use super::dump_detector::DumpDetector;
 use super::format::{Mode, format_result};
 use super::input::PendingSql;
-use crate::line_ends::check_line_ends;
+use crate::line_ends::{HIDDEN_LINES_MESSAGE, has_hidden_lines};
 use crate::output::{print_bytes, print_line};
 
 const HELP: &str = "\
@@ -75,9 +75,10 @@ impl Session {
                 .strip_prefix('\u{feff}')
                 .filter(|_| line_number == 1)
                 .unwrap_or(&line);
-            if line_number == 1 {
-                check_line_ends(line)?;
-            }
+            ensure!(
+                line_number > 1 || !has_hidden_lines(line),
+                HIDDEN_LINES_MESSAGE
+            );
             self.run_line(line).await.with_context(describe_line)?;
             if self.has_quit {
                 return Ok(());

@@ -331,17 +331,28 @@ impl Connection {
             let token = self.socket.token.lock().clone();
             let has_accepted_request = self.socket.has_accepted_request.load(Relaxed);
             let (backend, started_at) = (&state.backend, Instant::now());
-            while let Err(error) =
-                (backend.confirm_token(tenant, token.as_deref(), grant, has_accepted_request)).await
-            {
-                // Clients take a second hello response for a protocol error, so an overload is waited for.
-                if error.status != StatusCode::TOO_MANY_REQUESTS
-                    || started_at.elapsed() >= CONFIRMATION_TIMEOUT
-                    || state.shutdown.is_cancelled()
+            let confirm = async {
+                while let Err(error) =
+                    (backend.confirm_token(tenant, token.as_deref(), grant, has_accepted_request))
+                        .await
                 {
-                    return Err(error);
+                    // Clients take a second hello response for a protocol error, so an overload is waited for.
+                    if error.status != StatusCode::TOO_MANY_REQUESTS
+                        || started_at.elapsed() >= CONFIRMATION_TIMEOUT
+                        || state.shutdown.is_cancelled()
+                        || self.socket.disconnect.is_cancelled()
+                    {
+                        return Err(error);
+                    }
+                    sleep(CONFIRMATION_RETRY_DELAY).await;
                 }
-                sleep(CONFIRMATION_RETRY_DELAY).await;
+                Ok(())
+            };
+            tokio::select! {
+                biased;
+                result = confirm => result?,
+                // The end of the client's input is behind the requests that are not being read.
+                never = async { probe_client(&self.outgoing.downgrade()).await } => never,
             }
             self.is_confirmed = true;
             self.read_limit.remove();
