@@ -6,18 +6,20 @@ Expected: at most 1,024 writes wait, and the others get `OVERLOADED`. `--control
 `--large` sends pipelines of 100 KB, to show the servers' memory.
 """
 
+import asyncio
+import contextlib
 import json
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import BugFound, Case, Cluster, RequestError, Server, run_case, send_request
+from harness import BugFound, Case, Cluster, Server, run_case
 
 CASES = [Case(bug=260)]
 
 WRITE_COUNT = 3000
+MAX_WAITING_COUNT = 1024
 SEND_SECONDS = 6
 TENANT = "limited"
 
@@ -25,6 +27,17 @@ TENANT = "limited"
 def read_peak_mib(server: Server) -> int:
     status = Path(f"/proc/{server.process.pid}/status").read_text()
     return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
+async def post_pipeline(server: Server, body: bytes) -> str:
+    """Return "ok", or the error code of the request."""
+    reader, writer = await asyncio.open_connection(server.host, 8080)
+    with contextlib.closing(writer):
+        head = f"POST /t/{TENANT}/v3/pipeline HTTP/1.1\r\nHost: {server.host}\r\nContent-Length: {len(body)}\r\n\r\n"
+        writer.write(head.encode() + body)
+        response_head = (await reader.readuntil(b"\r\n\r\n")).lower()
+        response = await reader.readexactly(int(response_head.split(b"content-length: ")[1].split(b"\r")[0]))
+    return "ok" if response_head.startswith(b"http/1.1 200") else json.loads(response)["code"]
 
 
 def check_admission(cluster: Cluster, is_control: bool) -> str:
@@ -43,28 +56,29 @@ def check_admission(cluster: Cluster, is_control: bool) -> str:
     if not is_control:
         for server in group[:2]:
             server.stop_process()
-    started_at = time.monotonic()
+    started_at, outcomes = time.monotonic(), Counter()
 
-    def send_write(index: int) -> tuple[str, float, float]:
-        time.sleep(max(0, started_at + index * SEND_SECONDS / WRITE_COUNT - time.monotonic()))
-        sent_at = time.monotonic()
-        try:
-            status, response = send_request("POST", f"{router.url}/t/{TENANT}/v3/pipeline", body)
-            outcome = "ok" if status == 200 else response["code"]
-        except RequestError as error:
-            outcome = error.code
-        return outcome, sent_at, time.monotonic()
+    async def send_write(index: int) -> None:
+        await asyncio.sleep(started_at + index * SEND_SECONDS / WRITE_COUNT - time.monotonic())
+        outcome = await asyncio.wait_for(post_pipeline(router, body), 60)
+        outcomes[outcome] += 1
 
-    pending = ThreadPoolExecutor(WRITE_COUNT).map(send_write, range(WRITE_COUNT))
-    time.sleep(max(2, started_at + SEND_SECONDS + 2 - time.monotonic()))
-    sampled_at = time.monotonic()
-    peaks = [read_peak_mib(server) for server in [*group, router] if server.is_running()]
-    cluster.set_store_faults()
-    results = list(pending)
-    waiting_count = sum(sent_at < sampled_at - 1.5 and ended_at > sampled_at for _, sent_at, ended_at in results)
-    summary = f"{waiting_count} writes in progress; {dict(Counter(result[0] for result in results))}; peak MiB {peaks}"
-    if waiting_count > 1100:
-        raise BugFound(f"expected at most 1,024 writes in progress, got {summary}")
+    # With a thread for each write, contention for the GIL would delay the responses by seconds.
+    async def send_writes() -> tuple[int, list[int]]:
+        pending = asyncio.gather(*map(send_write, range(WRITE_COUNT)))
+        while outcomes.total() < WRITE_COUNT - MAX_WAITING_COUNT and not pending.done():
+            await asyncio.sleep(0.05)
+        # Any other outcome during the stall is the timeout of a write that has waited.
+        waiting_count = WRITE_COUNT - outcomes["OVERLOADED"]
+        peaks = [read_peak_mib(server) for server in [*group, router] if server.is_running()]
+        cluster.set_store_faults()
+        await pending
+        return waiting_count, peaks
+
+    waiting_count, peaks = asyncio.run(send_writes())
+    summary = f"{waiting_count} writes in progress; {dict(outcomes)}; peak MiB {peaks}"
+    if waiting_count > MAX_WAITING_COUNT:
+        raise BugFound(f"expected at most {MAX_WAITING_COUNT} writes in progress, got {summary}")
     return summary
 
 
