@@ -142,3 +142,5 @@ What to try next:
 
 ## The run on the final code
 The question: do the later changes of admission, takeovers and lost clients, which one machine cannot load as 600 servers do, change the first answers and the zone's timeouts, and is every written row still read back? It repeats the command of the runs with timelines.
+
+`8c6d60f2` took 297 core-hours; [where-the-time-goes.md](where-the-time-goes.md#8c6d60f2) has its tables. One first request of the six racks' mix failed, against 0.4%, but these machines lost 4% of their CPU to others, against 14%. The zone's timeouts remain. All 193,236 written rows and 40,000 audit logs, of 1,068,812 acknowledged writes, were read back correctly, and no server exited. 115 requests of the histories failed, and 232 were omitted.

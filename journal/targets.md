@@ -3,7 +3,7 @@
 Times are in ms, as median / p99. [The manual](../docs/performance.md) has the commands and conditions. Figures are of `69eea0c4` unless a section or row names another build. It differs from `16a380d8` in two removals: the pacing of group repair, and the shedding of tenants for recurring stalls.
 
 ## The main job
-[Later figures](speed-changes.md) have smaller tenants. These are of `16a380d8`, three runs of `rack-loss --preset full`, unless a row says otherwise. The servers used 36 to 58% of their CPU before a fault, 41% at the median, against the targets' 50%. Only the first row has 1,000 samples.
+[The final figures](final-figures.md) have smaller tenants. These are of `16a380d8`, three runs of `rack-loss --preset full`, unless a row says otherwise. The servers used 36 to 58% of their CPU before a fault, 41% at the median, against the targets' 50%. Only the first row has 1,000 samples.
 
 | After a rack loss | Target p99 | Figure | Result |
 |---|---|---|---|
@@ -34,8 +34,8 @@ The small cluster is one run each of `rack-loss --applications tracker:200MB,sho
 ## Larger and slower failures
 | Failure | Target | Figure | Result |
 |---|---|---|---|
-| 600 servers, six racks | 140 / 360; no failed request | On `1e200862`, 245 / 1,257 at the first, and 278 / 2,064 over all six; 9,622 of 4.1 million requests failed. [One run](../docs/fleet.md#600-servers) | Missed |
-| One of three zones | p99 1,000; no tenant unavailable | On loopback, 9 servers on 3 cores of a busy machine: medians of 927 to 2,651 in three losses, and 8 to 29% failed ([details](cpu-pressure.md)). At 600 servers that were 64% busy, 37% failed on `1e200862` | Missed |
+| 600 servers, six racks | 140 / 360; no failed request | On `8c6d60f2`, 177 / 744 at the first, and 237 / 898 over all six; 475 of 4.1 million requests failed. [One run](../docs/fleet.md#600-servers) | Missed |
+| One of three zones | p99 1,000; no tenant unavailable | On loopback, 9 servers on 3 cores of a busy machine: medians of 927 to 2,651 in three losses, and 8 to 29% failed ([details](cpu-pressure.md)). At 600 servers that were 44% busy, 31% failed on `8c6d60f2` | Missed |
 | Two members of a group: read; write | 400; 800 | At most 382; 815 in 48 faults on 8 idle servers. On `16a380d8`, 581; 953 if the members resume between faults | Reads met without load; 23 of 24 writes |
 | A slow server | Its tenants leave in 5 s | 2.5 s if it is stopped 95% of the time, and 2.8 to 3.8 s with a slow disk; one run each. A server that only stalls often keeps its tenants | Met, except for that |
 | Bucket only: rowid; index | 200; 250 | p99 174; 222 at 200 MB, and 408; 268 at 30 GB, of 100 opens. On `a657a6ed`: 172; 220 at 2 GB, 192; 405 at 10 GB, 226; 245 at 30 GB, 182; 225 in the held-out schema and 169; 571 through FTS5 | Met up to 2 GB; missed above |

@@ -1,11 +1,14 @@
 # Where the time goes at 600 servers
 
-The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and then one of three zones. Each lost tenant sends a request at the fault. [fleet.md](fleet.md#the-runs-with-timelines) has the command and the conditions that were not met. The tables are those of `pagefill-bench merge --breakdown`, from one run each of `a657a6ed`, `69eea0c4` and `1e200862`. The command was the same, but the machines were not: other machines took 7%, 17% and 14% of their CPU. No change's own gain was measured at this size. Times are in ms after the fault.
+The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and then one of three zones. Each lost tenant sends a request at the fault. [fleet.md](fleet.md#the-runs-with-timelines) has the command and the conditions that were not met. The tables are those of `pagefill-bench merge --breakdown`, from one run each of `a657a6ed`, `69eea0c4`, `1e200862` and `8c6d60f2`. The command was the same, but the machines were not: other machines took 7%, 17%, 14% and 4% of their CPU. No change's own gain was measured at this size. Times are in ms after the fault.
 
 ## The time and the limit
 | | Median | p90 | p99 | Failed |
 |---|---|---|---|---|
 | **The limit of this hardware** | **70** | **130** | **180** | 0 |
+| **`8c6d60f2`:** the first rack | 177 | 315 | 744 | 0 |
+| The six racks | 237 | 456 | 898 | 0.01% |
+| The zone | 2,742 | Failed | Failed | 31% |
 | **`1e200862`:** the first rack | 245 | 412 | 1,257 | 0 |
 | The six racks | 278 | 608 | 2,064 | 0.4% |
 | The zone | 3,526 | Failed | Failed | 37% |
@@ -18,7 +21,62 @@ The job: 600 servers with 40,000 tenants lose a rack six times, 28 s apart, and 
 
 The limit is 12 ms for the first request's delay and three network round trips, and then one store request for a read and two for a write. On an idle link, a GET took 57 at the median and 84 at p99. Writes are a fifth of the mix, so they set the p90 and the p99. The egress does not raise it: the mean answer's 69 to 96 kB take at most 137 at 0.7 MB/s. Nor does the CPU: at 0.4 ms for a read and 2 for a write, a rack needs 8 ms of the idle cores, and the zone 65.
 
-After a rack's loss, `1e200862` takes 4.0 times the limit at the median, and 11 times at p99.
+After a rack's loss, `8c6d60f2` takes 3.4 times the limit at the median, and 5.0 times at p99.
+
+## `8c6d60f2`
+It has the fixes up to bug 550. **Its machines were much quieter than those of the earlier runs, so the gain is not shown to be the code's.** On machines with under 10% of their CPU stolen, `1e200862` took 250 / 1,043, and `69eea0c4` 277 / 1,218.
+
+### Phases
+| Phase | Limit | Half of the machines | 90% | The last | A tenant: median / p99 |
+|---|---|---|---|---|---|
+| **Six racks** | | | | | |
+| Detection | 12 | 137 | 294 | 3,371 | 37 / 267 |
+| First store request | 15 | 189 | 428 | 2,025 | 63 / 429 |
+| First answer | 180 | 386 | 648 | Failed | 237 / 898 |
+| Takeover | 130 | 2,462 | 3,237 | 5,769 | 1,556 / 3,315 |
+| New standby loaded | 11,000 | 28,010 | Over 40 s | | Half within 8 s, 90% within 20 s, 97% within 40 s |
+| Fill | 250,000 | Over 40 s | | | 3.8% within 40 s |
+| **The zone** | | | | | |
+| Detection | 12 | 1,479 | 2,444 | 4,289 | 191 / 1,421 |
+| First store request | 15 | 2,235 | 3,335 | 4,838 | 463 / 2,606 |
+| First answer | 180 | Failed | | | 69% within 5 s |
+| Takeover | 130 | 14,331 | 22,722 | Not logged | 3,632 / 18,877 |
+
+The logs have no takeover for 0.5% of the racks' tenants. That was not traced; all of them were read back.
+
+### Computing, sending, disk and waiting
+| Part of the mean correct answer | Racks, fastest 90% | Slowest 10% | Zone, fastest 90% |
+|---|---|---|---|
+| Client, and the response | 15 (7%) | 18 (3%) | 128 (8%) |
+| Waiting for detection | 45 (19%) | 102 (16%) | 187 (11%) |
+| Waiting for earlier attempts and routing | 4 (2%) | 45 (7%) | 107 (6%) |
+| Waiting for a takeover | 14 (6%) | 117 (18%) | 281 (17%) |
+| Waiting for the scheduler or a vote | 13 (6%) | 28 (4%) | 182 (11%) |
+| Computing: SQL and run-ahead, with their time in the run queue | 18 (8%) | 62 (10%) | 164 (10%) |
+| Waiting for pages from the store | 105 (45%) | 209 (33%) | 391 (23%) |
+| Waiting for a commit or a lease | 18 (8%) | 56 (9%) | 256 (15%) |
+
+| Share of the survivors' cores | Racks: before | After | The last 10%, after | Zone: before | After |
+|---|---|---|---|---|---|
+| The servers | 22% | 32% | 44% | 20% | 44% |
+| Sending: the network's tunnels, the store gateway and the kernel's own work | 20% | 28% | 33% | 20% | 35% |
+| Stolen by other machines | 4% | 5% | 14% | 4% | 14% |
+| Idle, with disk requests outstanding | 6% | 4% | 2% | 7% | 2% |
+| Idle | 49% | 31% | 7% | 49% | 6% |
+| **Share of the time in which a task waited** for a core | 25% | 48% | 79% | 25% | 81% |
+| For the disk | 13% | 12% | 16% | 17% | 12% |
+| Sent; written to disk, in MB/s | 9; 23 | 7; 14 | 7; 22 | 11; 19 | 7; 10 |
+
+### Why the last ones were last, and what stands in the way
+| Cause | Evidence |
+|---|---|
+| **Their CPU was full** | The last 10% of the machines were 7% idle, against 31%, and lost 14% to other machines |
+| **More work** | They inherited 26 tenants, against 18. The later losses took more tenants, up to 2,955 against the first one's 1,853, and their p99 was 1,100 against 744 |
+| **Waiting for pages** | It is 45% of a typical answer: 105, against one store request of about 57 |
+| **Not the standbys** | 3% of the tenants lacked one, and they were no more frequent on the last machines |
+| **The zone: every machine** | They were 44% busy before and 93% after, and each inherited about 110 tenants. All 3,636 failed first requests ended at the client's timeout, and none by a refusal |
+
+There were 293 failovers from live servers around the seven losses.
 
 ## `1e200862`
 It has the fixes of bugs 362 to 385, the [early hedge](early-hedges.md) and the first [shorter takeovers](takeover-round-trips.md). It lacks a write's early lookup (`72516da4`), the earlier seal (`8755bbd2`) and the later changes of [admission](cold-admission.md).
