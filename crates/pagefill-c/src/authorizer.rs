@@ -18,6 +18,7 @@ use pagefill_hrana::lexer::{
 };
 use pagefill_hrana::pragma::{PragmaKind, classify_pragma};
 
+pub use self::content_tables::may_have_content_option;
 use crate::error::{Error, Result};
 use crate::handle::open_memory_database;
 use crate::options::configure_option;

@@ -9,7 +9,7 @@ use std::ptr;
 use libsqlite3_sys as ffi;
 use pagefill_client::Row;
 
-use crate::authorizer::{define_functions, execute_locally};
+use crate::authorizer::{define_functions, execute_locally, may_have_content_option};
 use crate::error::Result;
 use crate::handle::open_memory_database;
 use crate::options::configure_option;
@@ -27,6 +27,8 @@ pub const TEMPORARY_SCHEMA_SQL: &str = "
 pub struct TemporarySchema {
     pub database: *mut ffi::sqlite3,
     is_complete: bool,
+    /// Whether a full-text table may take its content from a view, which can read the tenant's tables.
+    may_have_content_view: bool,
 }
 
 impl TemporarySchema {
@@ -35,7 +37,9 @@ impl TemporarySchema {
         let mut schema = Self {
             database: ptr::null_mut(),
             is_complete: true,
+            may_have_content_view: false,
         };
+        let (mut has_view, mut has_content_option) = (false, false);
         // SAFETY: the field is writable, and the database is open afterwards.
         unsafe {
             open_memory_database(&mut schema.database, 0)?;
@@ -44,12 +48,16 @@ impl TemporarySchema {
             for row in rows {
                 let (sql, is_optional): (String, bool) = (row.get(0)?, row.get(1)?);
                 schema.is_complete &= execute_locally(schema.database, &sql) || is_optional;
+                has_view |= sql.starts_with("CREATE TEMP VIEW");
+                has_content_option |=
+                    sql.starts_with("CREATE VIRTUAL TABLE") && may_have_content_option(&sql);
             }
         }
+        schema.may_have_content_view = has_view && has_content_option;
         Ok(schema)
     }
 
-    /// Returns whether `sql` compiles to a program that does not open `main`.
+    /// Returns whether `sql` compiles to a program that does not open `main`, even through a content view.
     pub fn covers_statement(&self, sql: &str) -> bool {
         // SAFETY: the database is open, and a text is used before the next step.
         unsafe {
@@ -63,6 +71,8 @@ impl TemporarySchema {
                 opcode.is_null()
                     || (CStr::from_ptr(opcode.cast()) == c"Transaction"
                         && ffi::sqlite3_column_int(program, 2) == 0)
+                    || (self.may_have_content_view
+                        && [c"VOpen", c"VUpdate"].contains(&CStr::from_ptr(opcode.cast())))
             };
             let code = loop {
                 match ffi::sqlite3_step(program) {

@@ -99,8 +99,12 @@ impl ConnectionState {
     /// Must follow each response, and its probe.
     pub fn update_transient_setting(&mut self, is_autocommit: bool) {
         if !is_autocommit || self.get_setting(TRANSIENT_SETTING) != Some(1) {
-            self.settings.remove(TRANSIENT_SETTING);
+            self.reset_transient_setting();
         }
+    }
+
+    pub fn reset_transient_setting(&mut self) {
+        self.settings.remove(TRANSIENT_SETTING);
     }
 
     /// Returns the requests that give a new stream this state.

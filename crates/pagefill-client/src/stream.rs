@@ -121,6 +121,7 @@ impl Stream {
         effects: &Effects,
     ) -> Result<Vec<Result<RequestResult, WireError>>> {
         let mut prefix_length = 0;
+        let mut state = self.session.get_state().clone();
         // A cursor only follows a pipeline's response, so it has no queued reset.
         if self.has_queued_reset
             && let Payload::Pipeline(requests) = &mut payload
@@ -128,8 +129,8 @@ impl Stream {
             let sql = format!("PRAGMA {TRANSIENT_SETTING} = OFF");
             requests.insert(0, StreamRequest::Sequence(sql.as_str().into()));
             prefix_length = 1;
+            state.reset_transient_setting();
         }
-        let state = self.session.get_state().clone();
         // The statements after a script that leaves a transaction open must not autocommit either.
         let opens_transaction =
             self.queued_begin.is_some() || (effects.may_leave_transaction && effects.may_write);

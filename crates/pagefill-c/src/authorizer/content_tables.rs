@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 
 use libsqlite3_sys as ffi;
-use pagefill_hrana::lexer::{split_tokens, starts_with_keywords, unquote_name};
+use pagefill_hrana::lexer::{is_any_keyword, split_tokens, starts_with_keywords, unquote_name};
 
 use super::{Authorizer, Text, forward_action};
 use crate::error::{Error, Result};
@@ -50,16 +50,26 @@ unsafe extern "C" fn interrupt_scan(_: *mut c_void) -> c_int {
     1
 }
 
-/// FTS5 accepts any prefix of an option's name, so each `=` after a name that begins with `c` counts.
-fn may_have_content_option(sql: &str) -> bool {
-    let tokens = Vec::from_iter(split_tokens(sql));
-    (tokens.windows(2)).any(|pair| pair[0].starts_with(['c', 'C']) && pair[1].starts_with('='))
+/// FTS5 accepts any prefix of the option's name, and has no content table if its value is empty.
+/// FTS4 takes the blanks before such a value as part of a name.
+pub fn may_have_content_option(sql: &str) -> bool {
+    let tokens = split_tokens(sql).skip_while(|token| !is_any_keyword(token, &["USING"]));
+    let tokens = Vec::from_iter(tokens);
+    let is_fts5 = (tokens.get(1)).is_some_and(|module| module.eq_ignore_ascii_case("fts5"));
+    (1..tokens.len()).any(|index| {
+        let is_empty = matches!(tokens[index..], ["=", "''" | "\"\"", "," | ")", ..]);
+        tokens[index].starts_with('=')
+            && "content".starts_with(&tokens[index - 1].to_ascii_lowercase())
+            && !(is_fts5 && is_empty)
+    })
 }
 
 /// An INSERT reads the content only with a command such as `rebuild`, whose column has the name of `table`.
 fn may_be_command(sql: &str, table: &str) -> bool {
-    let mut names =
-        split_tokens(sql).filter(|token| unquote_name(token).eq_ignore_ascii_case(table));
+    let mut names = split_tokens(sql)
+        .skip_while(|token| !is_any_keyword(token, &["INTO"]))
+        .take_while(|token| !is_any_keyword(token, &["VALUES", "SELECT"]))
+        .filter(|token| unquote_name(token).eq_ignore_ascii_case(table));
     names.nth(1).is_some()
 }
 
@@ -75,29 +85,31 @@ impl Authorizer {
         if is_drop || self.used_tables.is_empty() {
             return Ok(());
         }
-        let mut scans = Vec::new();
+        let mut tables = Vec::new();
         // SAFETY: the database is open, and a text is used before the next step.
         unsafe {
             let statement = prepare_statement(database, VIRTUAL_TABLE_SQL)?;
             while ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
-                let [schema, name, definition] = [0, 1, 2].map(|index| {
+                tables.push([0, 1, 2].map(|index| {
                     let text = ffi::sqlite3_column_text(statement, index);
-                    String::from_utf8_lossy(read_sql(text.cast(), -1))
-                });
-                let is_direct_insert = self.used_tables.get(name.to_ascii_lowercase().as_bytes());
-                if is_direct_insert
-                    .is_some_and(|is_insert| !is_insert || may_be_command(sql, &name))
-                    && may_have_content_option(&definition)
-                {
-                    let name = name.replace('"', "\"\"");
-                    scans.push(format!("SELECT * FROM {schema}.\"{name}\""));
-                }
+                    String::from_utf8_lossy(read_sql(text.cast(), -1)).into_owned()
+                }));
             }
             if ffi::sqlite3_finalize(statement) != ffi::SQLITE_OK {
                 return Err(Error::from_database(database));
             }
-            (scans.iter()).try_for_each(|sql| self.authorize_scan(database, sql))
+            // A scan adds the tables of a content view to `used_tables`.
+            while let Some(index) = tables.iter().position(|[_, name, definition]| {
+                let is_direct_insert = self.used_tables.get(name.to_ascii_lowercase().as_bytes());
+                is_direct_insert.is_some_and(|is_insert| !is_insert || may_be_command(sql, name))
+                    && may_have_content_option(definition)
+            }) {
+                let [schema, name, _] = tables.remove(index);
+                let name = name.replace('"', "\"\"");
+                self.authorize_scan(database, &format!("SELECT * FROM {schema}.\"{name}\""))?;
+            }
         }
+        Ok(())
     }
 
     /// Any other error than a denial is left to the server.
