@@ -7,7 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The targets and their figures](targets.md)
 - [What the fixes of bugs 285 to 437 cost](cost-of-fixes.md)
 - [What the fixes of the limits gained, and what they cost](speed-changes.md)
-- [What the fixes of bugs 387 to 553 cost](cost-of-remaining-fixes.md)
+- [What the fixes of bugs 387 to 554 cost](cost-of-remaining-fixes.md)
 - [The main job after the fixes](final-figures.md)
 - [A main benchmark whose inputs do not decide its result](main-benchmark.md)
 - [Benchmark data that needs no reference copy](benchmark-data.md)

@@ -1,4 +1,4 @@
-# What the fixes of bugs 387 to 553 cost
+# What the fixes of bugs 387 to 554 cost
 
 [The main job's p99](final-figures.md) is worse than that of `0059abb1`. Each bug's entry has its details. Figures below are from dev builds on a loaded machine, and the other costs are counted by reading.
 
@@ -22,9 +22,10 @@
 | 540 | A cancelled script that writes and creates state gives `STATE_LOST`, even if it never arrived |
 | 523, 553 | With an authorizer, one more local compilation and query for each statement |
 | 545 | A deletion reads its log once more: 10.5 s against 8.7 with 0.8 s added to each store request |
+| 554 | A read with another token does not wait for a cancelled write |
 | 397 | A clean build compiles SQLite once more |
 
 The protocol gained the peer message `ReceiptHeartbeat`, the field 127 of ping replies and the headers `Pagefill-Final` and `Pagefill-Request-Id`. The bucket gained empty objects at `followers/`, `cluster/clock-leads/` and `T/deletion-EPOCH`. No stored format has a new version.
 
 ## Bugs that the fixes caused
-Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The checks of the last fixes found five more regressions: 543, one each of the fixes of 522 and 531, and two of 358's. They are fixed, apart from the rare forms of 523 and 358 in the known issues.
+Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The checks of the last fixes found more regressions: 543, and others that the entries of 274, 358, 522, 531, 547 and 553 describe. They are fixed, apart from the rare forms of 358 and 523 in the known issues.

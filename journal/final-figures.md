@@ -19,3 +19,11 @@ Times are in ms, as median / p99. Each pair of commits ran alternately on a dedi
 | Failed reads of lost tenants in the next 3 s, by seed | 0; 0; 0 | 90; 53; 225 |
 
 **The fixes made the p99 worse in all three pairs.** The first two losses are faster, and all of their first answers are within 200. The last two, in which the survivors inherit the most, are slower. The refusals come from the admission of cold requests, which [ended the timeouts of an overload](cold-admission.md) and caused [bug 480](bugs/480-standby-loads-delay-requests.md). The longer tail of first answers was not traced. Earlier comparisons missed most of it: they had neighbouring commits, or tenants of only 200 MB.
+
+## Beside the first working version
+The small cluster of [targets.md](targets.md#beside-the-first-version-and-the-last-release). Today's client needs endpoints that `143fa6a` lacks, so both ran with the benchmark of `0059abb1`. The two rows ran at the same time, on separate cores and stores. Each p99 is the maximum.
+
+| The mix | `143fa6a` | `8c6d60f2` |
+|---|---|---|
+| As is | All 70 failed | 102 / 180, of 84 |
+| With `--total-mb-per-s 500` | 163 / 669, of 66; 67% within 200 | 94 / 171, of 90 |

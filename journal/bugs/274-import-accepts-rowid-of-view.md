@@ -46,7 +46,9 @@ The rule first missed a join whose last table ended the statement, as it expecte
 operator's tools found that; the case is `tests/cases/migration/import_misses_join_at_end_of_statement.py`.
 
 It also missed a name in a common table, which precedes the query that resolves it (`import_misses_rowid_in_common_table.py`). A
-double-quoted name anywhere in a statement with `WITH` now counts. Counting unquoted ones too refused usual views (`import_refuses_rowid_in_common_table.py`).
+name in any `SELECT` without `FROM` after the statement's first `WITH` now counts. Counting every name there, or every double-quoted one,
+refused usual views (`import_refuses_rowid_in_common_table.py`, `import_refuses_quoted_rowid_in_common_table.py`). By reading, a
+common table whose `FROM` has only `WITHOUT ROWID` tables is still missed.
 
 Those four failed in both modes, which the check took for a view that fails in the source too. It now refuses one whose error has a rowid name, such as
 `SELECT oid FROM u JOIN (u JOIN t)`. Of 900 random views that work in 3.40.1 and fail in a current SQLite, `0059abb1` accepted 259, and this accepts none.

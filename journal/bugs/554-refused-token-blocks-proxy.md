@@ -5,5 +5,7 @@
 - **Case:** `tests/cases/authentication/refused_token_blocks_proxy.py`.
 - **Symptom:** every request of the tenant through that proxy waited for about 60 s. A client needed no valid token to cause it.
 - **Cause:** the settlement uses the write's own token. Its refusal was no verdict, so all waited for the write's deadline.
-- **Fix:** the refusal ends the wait of other requests. An invalid token never ran, and a revoked one commits nothing more.
-- **Cost:** if the token has expired meanwhile, a delayed copy can commit until its deadline, as it can for other clients.
+- **Fix:** a request waits only for the abandoned writes of its own token, and that token's refusal ends the wait.
+- **The first fix** had only the second part. A model-run check then blocked the proxy with writes that servers refuse for other
+  causes, such as a header of 418 kB (`refused_request_blocks_proxy.py`).
+- **Cost:** a read with another token does not wait for a cancelled write, as those of other clients never did.

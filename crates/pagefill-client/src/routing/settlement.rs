@@ -3,7 +3,8 @@
 //! Before its deadline no read settles a keyed request, so a late copy could commit after the
 //! application has looked for its effect. Only two things exclude that: a definite answer of the
 //! tenant's owner, and the end of the deadline. If the caller has stopped waiting for the request,
-//! every later request of the client to that tenant waits for one of them, or for its token's refusal.
+//! every later request of the client with that tenant and token waits for one of them, or for the
+//! token's refusal.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,7 +86,9 @@ impl Router {
     }
 
     pub(super) async fn settle_abandoned_requests(&self, deadline: Instant) -> Result<(), Failure> {
-        let requests = self.tenant.lock_state().unsettled_requests.clone();
+        let mut requests = self.tenant.lock_state().unsettled_requests.clone();
+        // Otherwise anybody could make a proxy's clients wait, by abandoning a write that servers refuse.
+        requests.retain(|unsettled| unsettled.config.authorization == self.config.authorization);
         for unsettled in requests {
             if !Box::pin(self.settle_request(&unsettled, deadline)).await {
                 let message = format!(
@@ -109,7 +112,7 @@ impl Router {
         let settle = async {
             let mut is_settled = unsettled.is_settled.lock().await;
             if !*is_settled && Instant::now() < deadline {
-                // Otherwise anybody could make a proxy's clients wait, by abandoning a write without a valid token.
+                // The waiting requests have this token too, and should get its refusal at once.
                 let is_conclusive = |failure: &Failure| {
                     failure.excludes_later_commit()
                         || failure.error.kind() == ErrorKind::Unauthorized

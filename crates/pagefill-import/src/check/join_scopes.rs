@@ -45,28 +45,40 @@ fn find_join(scope: &[Token]) -> Option<Join> {
     join
 }
 
+/// Returns the tokens from `index` to the end of its parentheses or its statement.
+fn get_scope<'a, 'b>(tokens: &'a [Token<'b>], index: usize) -> &'a [Token<'b>] {
+    let is_in_scope = |token: &&Token| token.depth >= tokens[index].depth && token.text != ";";
+    &tokens[index..][..tokens[index..].iter().take_while(is_in_scope).count()]
+}
+
 /// Returns whether `sql` uses `name` within a query that has a join, or within a subquery of one.
 pub fn has_name_in_join(sql: &str, name: &str) -> bool {
     let tokens = list_tokens(sql);
     let has_name = |index: usize| {
-        let depth = tokens[index].depth;
-        let is_in_scope = |token: &&Token| token.depth >= depth && token.text != ";";
-        let scope = &tokens[index..][..tokens[index..].iter().take_while(is_in_scope).count()];
+        let scope = get_scope(&tokens, index);
         let Some(join) = find_join(scope) else {
             return false;
         };
-        // A common table's name can resolve in this query, from anywhere in the statement. Only a
-        // double-quoted one is valid both with and without a rowid.
+        // A name in a common table without `FROM` can resolve in this query, from anywhere in the statement.
         let is_in_statement = |token: &&Token| token.text != ";";
-        let earlier = tokens[..index].iter().rev().take_while(is_in_statement);
-        let start = index - earlier.count();
-        let statement =
-            &tokens[start..][..tokens[start..].iter().take_while(is_in_statement).count()];
-        let has_common_table =
-            (statement.iter()).any(|token| is_any_keyword(token.text, &["WITH"]));
-        let quoted_pairs =
-            (statement.windows(2)).filter(|pair| has_common_table && pair[1].text.starts_with('"'));
-        scope.windows(2).chain(quoted_pairs).any(|pair| {
+        let start = index
+            - tokens[..index]
+                .iter()
+                .rev()
+                .take_while(is_in_statement)
+                .count();
+        let end = index + tokens[index..].iter().take_while(is_in_statement).count();
+        let has_keyword = |index: &usize, keyword| is_any_keyword(tokens[*index].text, &[keyword]);
+        let outer_pairs = (start..end)
+            .skip_while(|index| !has_keyword(index, "WITH"))
+            .filter(|index| has_keyword(index, "SELECT"))
+            .map(|index| get_scope(&tokens, index))
+            .filter(|scope| {
+                let mut own_tokens = scope.iter().filter(|token| token.depth == scope[0].depth);
+                !own_tokens.any(|token| is_any_keyword(token.text, &["FROM"]))
+            })
+            .flat_map(|scope| scope.windows(2));
+        scope.windows(2).chain(outer_pairs).any(|pair| {
             let (previous, token) = (pair[0].text, pair[1].text);
             let is_qualified = previous == ".";
             unquote_name(token).eq_ignore_ascii_case(name)
