@@ -28,4 +28,4 @@
 The protocol gained the peer message `ReceiptHeartbeat`, the field 127 of ping replies and the headers `Pagefill-Final` and `Pagefill-Request-Id`. The bucket gained empty objects at `followers/`, `cluster/clock-leads/` and `T/deletion-EPOCH`. No stored format has a new version.
 
 ## Bugs that the fixes caused
-Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The checks of the last fixes found more regressions: 543, and others that the entries of 274, 358, 522, 531, 547 and 553 describe. They are fixed, apart from the rare forms of 358 and 523 in the known issues.
+Model-run checks of these fixes found 516 to 531, 533 and 535 to 540, most of them regressions. Two fixes were undone, those of 496 and 487, as their new bugs were worse. The checks of the last fixes found more regressions: 543, and others that the entries of 274, 358, 522, 531, 547 and 553 describe. They are fixed, apart from the rare forms of 358, 523, 547 and 554.

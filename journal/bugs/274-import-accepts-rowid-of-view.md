@@ -47,8 +47,11 @@ operator's tools found that; the case is `tests/cases/migration/import_misses_jo
 
 It also missed a name in a common table, which precedes the query that resolves it (`import_misses_rowid_in_common_table.py`). A
 name in any `SELECT` without `FROM` after the statement's first `WITH` now counts. Counting every name there, or every double-quoted one,
-refused usual views (`import_refuses_rowid_in_common_table.py`, `import_refuses_quoted_rowid_in_common_table.py`). By reading, a
-common table whose `FROM` has only `WITHOUT ROWID` tables is still missed.
+refused usual views (`import_refuses_rowid_in_common_table.py`, `import_refuses_quoted_rowid_in_common_table.py`). So did
+counting the names of its subqueries (`import_refuses_rowid_in_scalar_subquery.py`).
+
+**Open:** three rules on tokens each either refused usual views or missed a form. This one misses a name in `VALUES`, beside another arm's `FROM`,
+and over a source without a rowid. `import_misses_rowid_in_values.py` is the expected failure. An exact rule needs 3.40.1's resolution of names.
 
 Those four failed in both modes, which the check took for a view that fails in the source too. It now refuses one whose error has a rowid name, such as
 `SELECT oid FROM u JOIN (u JOIN t)`. Of 900 random views that work in 3.40.1 and fail in a current SQLite, `0059abb1` accepted 259, and this accepts none.

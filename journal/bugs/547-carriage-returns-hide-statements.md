@@ -10,3 +10,4 @@
   model-run check showed that with `final_line_feed_hides_carriage_returns.py` and `migrate_refuses_applied_file_with_carriage_returns.py`.
 - **Open:** in a file that also has an LF before its end, the comment ends there, as in SQLite. The case's `--mixed` is the expected failure. Such a
   file is ambiguous, and refusing it was not tried. `shell` also takes a file without LF that starts with `.tables` for one command.
+  A `--` inside a final block comment with a CR is refused falsely.

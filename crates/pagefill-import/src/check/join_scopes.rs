@@ -77,7 +77,10 @@ pub fn has_name_in_join(sql: &str, name: &str) -> bool {
                 let mut own_tokens = scope.iter().filter(|token| token.depth == scope[0].depth);
                 !own_tokens.any(|token| is_any_keyword(token.text, &["FROM"]))
             })
-            .flat_map(|scope| scope.windows(2));
+            // A subquery has a scope of its own.
+            .flat_map(|scope| {
+                (scope.windows(2)).take_while(|pair| !is_any_keyword(pair[1].text, &["SELECT"]))
+            });
         scope.windows(2).chain(outer_pairs).any(|pair| {
             let (previous, token) = (pair[0].text, pair[1].text);
             let is_qualified = previous == ".";
